@@ -108,6 +108,8 @@ One run of `CI=1 taskset -c 16-31 .ci/run`, from an empty `target` but with the 
 
 The two simulated jobs of 2,000 ranks ran in turn and ended last, so they now run at once where there are 64 GiB. On two cores of that machine, the step `tests` passed in 23 minutes.
 
+On 32 idle cores, `.ci/run` took 9 min 19 s in a fresh clone of 445157ec, with the Debian packages installed and the crates downloaded. It took 197 minutes of CPU.
+
 ## One crate's tests
 
 `cargo nextest run -p PACKAGE`. After a function was added, on the same busy machine with 8 threads, `coscatter-control` took 1.5 s and `coscatter-data` 107 s, 4 of them to compile.
