@@ -1,0 +1,139 @@
+//! The second stage: one rank of each host gathers all that the host has for a bucket, and sends it to its merger.
+//!
+//! While the link is backed up it merges and encodes the entries, so a cell crosses the link once however many ranks
+//! wrote it. While it is not, they go as they are. `gateway` says which rank does this, and where it sends them.
+//!
+//! Invariant: a sweep's records are made before any later sweep's, but for streamed ones, which a merger takes at once.
+//! So what the oldest open sweep of the whole job lacks never waits behind anything, and credit cannot deadlock.
+
+mod record;
+
+use crate::combine::Accumulator;
+use crate::flow::accumulators::{Accumulators, Use};
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::error::ExchangeError;
+use crate::flow::gateway;
+use crate::flow::inbox::{Inbox, Inboxes, Turn};
+use crate::flow::message::{Form, Header, Stage};
+use crate::flow::outbox::Outbox;
+use crate::flow::pace::Pace;
+use coscatter_base::Malformed;
+use record::{Encoder, Job};
+
+/// Fewer entries are shorter as they are.
+const FEWEST_ENCODED: usize = 12;
+/// The slots of fewer are not worth a list in a pattern's dictionary.
+const FEWEST_TAGGED: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Aggregator {
+    job: Option<Job>,
+    /// A job's entries were lost for want of memory.
+    has_failed: bool,
+    encoder: Encoder,
+}
+
+impl Aggregator {
+    /// Does one quantum of work, if there is any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (outbox, inboxes, accumulators): (&mut Outbox, &mut Inboxes, &mut Accumulators),
+    ) -> Result<bool, ExchangeError> {
+        let mut effort = 0;
+        while effort < QUANTUM && !outbox.is_full() {
+            let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
+            let Some(mut job) = job.transpose()? else { break };
+            let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
+            // The bucket may go on in a source's next list, and its cells should cross the link once.
+            if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
+                job.is_draining = !inbox.is_starved();
+                if !job.is_draining {
+                    self.job = Some(job);
+                    break;
+                }
+            }
+            effort += 64
+                + match job.header.form {
+                    Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
+                    Form::Raw => job.copy(context, outbox, inbox)?,
+                    _ if job.is_draining => self.encoder.drain(context, outbox, &mut job),
+                    _ => job.add(context, inbox, accumulators).inspect_err(|_| self.has_failed = true)?,
+                };
+            if job.added > 0 || inbox.count(turn, 1) > 0 {
+                self.job = Some(job);
+            } else if let Some(table) = job.table {
+                accumulators.put(context, table, job.usage, false);
+            }
+        }
+        Ok(effort > 0)
+    }
+
+    /// Whether the next quantum will add to the outbox, or will as soon as a source has sent its next list.
+    pub fn has_more(&self, context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> bool {
+        let is_under_way = self.job.is_some() || inboxes.is_starved();
+        !outbox.is_full() && (is_under_way || next_turn(context, outbox, inboxes).is_some())
+    }
+
+    /// Whether it has entries that the sources have counted, and that it has not delivered.
+    pub fn is_awaited(&self, inboxes: &Inboxes) -> bool {
+        let has_entries =
+            |inbox: &Inbox| inbox.first(u32::MAX, u32::MAX).is_some_and(|(turn, _)| inbox.count(turn, 1) > 0);
+        self.has_failed
+            || self.job.is_some()
+            || [Stage::Relay, Stage::Gateway, Stage::Rail]
+                .into_iter()
+                .any(|stage| has_entries(&inboxes[stage]))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.job.iter().flat_map(|job| &job.table).map(Accumulator::bytes).sum()
+    }
+}
+
+/// The first bucket that can be sent, and whether it is streamed.
+fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((Turn, bool), Stage)> {
+    if inboxes.is_starved() || outbox.pace() == Pace::Wait {
+        return None;
+    }
+    // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
+    let relayed = &inboxes[Stage::Relay];
+    let relayed = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all());
+    let first = |stage: Stage| {
+        let until = Some(&inboxes[stage]).filter(|inbox| !inbox.is_empty())?.until();
+        let band_end = if context.is_planned { context.band_end(until) } else { until };
+        Some((inboxes[stage].first(until, band_end)?, stage))
+    };
+    let others = || [Stage::Gateway, Stage::Rail].into_iter().filter_map(first).min_by_key(|&(turn, _)| turn);
+    relayed.map(|turn| (turn, Stage::Relay)).or_else(others)
+}
+
+fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
+    let ((turn @ Turn { position, .. }, is_streamed), stage) = next_turn(context, outbox, inboxes)?;
+    Some(context.bucket(position).and_then(|bucket| {
+        // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
+        let fewest = FEWEST_ENCODED.min(bucket.width + 1);
+        // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
+        let is_raw = (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
+            || inboxes[stage].count(turn, fewest) < fewest;
+        let header =
+            Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
+        let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
+        let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
+        // Thin traffic has room for only one record from each source.
+        let is_tagged = outbox.dictionary.is_in_use
+            && (stage == Stage::Rail || !is_raw)
+            && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
+        Ok(Job {
+            from,
+            to,
+            merger: bucket.merger,
+            header,
+            is_tagged,
+            table: None,
+            usage,
+            added: 0,
+            is_draining: false,
+        })
+    }))
+}
