@@ -9,6 +9,8 @@ use std::net::SocketAddr;
 /// The most children that a rank has on its own host, and the most that it has on others.
 const ARITY: usize = 8;
 const VOTERS: usize = 5;
+/// A rank with so many connections to other hosts can still give each a long window, and the ranks of a host have about as many each.
+const GATEWAY_PEERS: usize = 32;
 
 /// Ranks with equal host names share one link, and can share memory.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -144,6 +146,35 @@ impl Topology {
         members[self.local_rank(rank) % members.len()]
     }
 
+    /// How many ranks of a host share each connection to another, if it has so many.
+    pub fn ranks_a_connection(&self) -> usize {
+        self.hosts().div_ceil(GATEWAY_PEERS)
+    }
+
+    /// The ends of the connection that carries the bulk of host `from` for `to`: one on that host, and one on the host of `to`.
+    ///
+    /// Among few hosts each rail is one, so that all cores share the copying. Among many there is one for each pair of hosts,
+    /// which a host's ranks take in turn. Hosts of equal size use the same connection both ways.
+    pub fn gateways(&self, from: Host, to: Rank) -> [Rank; 2] {
+        let members = self.members(self.host(to));
+        let connections = (members.len() / self.ranks_a_connection()).max(1);
+        let first = self.local_rank(to) % connections;
+        let turn = (from.index() + self.host(to).index()) % (members.len() - first).div_ceil(connections);
+        let far = members[first + connections * turn];
+        [self.aggregator(from, far), far]
+    }
+
+    /// The far ends of the connections by which `rank` sends bulk.
+    pub fn gateway_peers(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        let host = self.host(rank);
+        self.ranks().filter(move |&to| self.host(to) != host && self.gateways(host, to) == [rank, to])
+    }
+
+    /// No rank is the far end of more connections.
+    pub fn most_gateway_peers(&self) -> usize {
+        self.hosts().div_ceil(self.members.iter().map(Vec::len).fold(self.ranks_a_connection(), usize::min))
+    }
+
     /// The next rank on the way from `from` to `to`, keeping to one host or one rail at a time.
     pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
         let aggregator = self.aggregator(self.host(from), to);
@@ -266,6 +297,31 @@ mod tests {
     fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
         let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
         assert_eq!([1, 2, 9, 10, 73, 74, 585, 586].map(depth), [0, 1, 1, 2, 2, 3, 3, 4]);
+    }
+
+    #[test]
+    fn many_hosts_have_one_connection_for_each_pair_and_few_have_one_for_each_rail() {
+        for (hosts, each, connections) in [(2, 32, 32), (32, 4, 4), (64, 8, 4), (256, 8, 1), (1024, 2, 1)] {
+            let topology = Topology::new((0..hosts * each).map(|rank| rank / each));
+            let ranks = topology.members(Host(1)).iter();
+            let links =
+                Vec::from_iter(ranks.flat_map(|&me| topology.gateway_peers(me).map(move |to| [me, to])));
+            assert_eq!(links.len(), (hosts - 1) * connections);
+            assert!(links.iter().all(|&[me, to]| topology.gateways(topology.host(to), me) == [to, me]));
+        }
+    }
+
+    #[test]
+    fn no_rank_of_uneven_hosts_is_sent_bulk_by_more_peers_than_its_budget_is_shared_among() {
+        for (size, hosts) in [(700u32, 97), (1000, 300), (333, 33), (2047, 256), (1200, 70)] {
+            let topology = Topology::new((0..size).map(|rank| rank % hosts));
+            let mut senders = vec![0; size as usize];
+            topology
+                .ranks()
+                .flat_map(|rank| topology.gateway_peers(rank))
+                .for_each(|to| senders[to.index()] += 1);
+            assert!(senders.iter().all(|count| (1..=topology.most_gateway_peers()).contains(count)));
+        }
     }
 
     #[test]
