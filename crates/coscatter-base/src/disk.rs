@@ -1,27 +1,8 @@
 //! What the core asks of a disk. Requests are carried out in order. A bare rank makes none.
 
-use super::commit_state::Record;
-use super::ids::{EpochId, Rank, Round};
+use super::ids::{BlockId, Rank};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-
-/// Names one rank's block of one round, wherever it is kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BlockId {
-    /// The round.
-    pub round: Round,
-    /// The epoch in which it ran.
-    pub epoch: EpochId,
-    /// The block's owner.
-    pub owner: Rank,
-}
-
-impl Record {
-    /// The name of `owner`'s block of this round.
-    pub fn block(&self, owner: Rank) -> BlockId {
-        BlockId { round: self.round, epoch: self.epoch, owner }
-    }
-}
 
 /// A request to the store. A stored block is a list of records, whose meaning is the core's business.
 #[derive(Clone, Debug)]

@@ -1,4 +1,4 @@
-//! Names for ranks, hosts, rounds and epochs, and the caller's clock.
+//! Names for ranks, hosts, rounds, epochs and blocks, and the caller's clock.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -37,6 +37,17 @@ id! {
 id! {
     /// The name of one start of one rank: its wall clock in nanoseconds, raised above any predecessor's.
     Incarnation(u64)
+}
+
+/// Names one rank's block of one round, wherever it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// The round.
+    pub round: Round,
+    /// The epoch in which it ran.
+    pub epoch: EpochId,
+    /// The block's owner.
+    pub owner: Rank,
 }
 
 impl Rank {

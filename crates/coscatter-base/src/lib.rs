@@ -17,13 +17,12 @@ pub use call::gathering::{Gathering, ValuesMut};
 pub use call::spec::{Op, Spec, Type};
 pub use call::writes::{Cells, Input, Next, Values, Writes};
 pub use codec::Malformed;
-pub use commit_state::{CommitState, Outcome, Record};
+pub use commit_state::{CheckpointRecord, CheckpointSpec, CommitState, Outcome, Record};
 pub use disk::{
-    BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore,
-    SHORT_BATCH_BYTES,
+    BATCH_BYTES, Batch, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore, SHORT_BATCH_BYTES,
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
-pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
+pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{GridError, Layout, LayoutError, Order, Subarray};
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};

@@ -1,14 +1,18 @@
 //! What has been decided: the state of the outcome log.
 
+mod checkpoint;
 mod gathers;
 #[cfg(test)]
 mod tests;
 
+pub use checkpoint::{CheckpointRecord, CheckpointSpec};
+
 use super::call::spec::Spec;
 use super::fault::Fault;
-use super::ids::{EpochId, Round};
+use super::ids::{BlockId, EpochId, Rank, Round};
 use gathers::{Extras, Gathers};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// How many runs of failures keep their reasons.
 const REASONS_KEPT: usize = 24;
@@ -26,12 +30,11 @@ pub struct Record {
     pub ranks: u32,
 }
 
-/// The place of a checkpoint. A version that takes checkpoints can add a variant and keep the store's format,
-/// since this one refuses a store with a variant that it does not know.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Checkpoint {
-    #[default]
-    None,
+impl Record {
+    /// The name of `owner`'s block of this round.
+    pub fn block(&self, owner: Rank) -> BlockId {
+        BlockId { round: self.round, epoch: self.epoch, owner }
+    }
 }
 
 /// How a round ended.
@@ -45,6 +48,9 @@ pub enum Outcome {
     Failed(Fault),
     /// A gather committed, in this epoch. It leaves nothing to keep.
     Gathered(EpochId),
+    /// A checkpoint is to commit. Its record lasts only until the next one's, and an outcome must never change,
+    /// so [`CommitState::outcome`] gives it as `Gathered`: a commit without an array.
+    Checkpointed(Arc<CheckpointRecord>),
 }
 
 /// The outcomes of all rounds that anyone can still ask about, in bounded space.
@@ -63,7 +69,7 @@ pub struct CommitState {
     extras: Extras,
     /// How many of the last rounds were announced without word that most voters had saved them. 0 within the log.
     unsaved: u64,
-    checkpoint: Checkpoint,
+    checkpoint: Option<Arc<CheckpointRecord>>,
 }
 
 impl CommitState {
@@ -77,7 +83,7 @@ impl CommitState {
         (gathers, forgotten): (Vec<(Round, Round, EpochId)>, Round),
     ) -> CommitState {
         let extras = Extras { successor, gathers: Gathers::new(gathers, forgotten) };
-        CommitState { decided, expired, closes, kept, reasons, extras, unsaved, checkpoint: Checkpoint::None }
+        CommitState { decided, expired, closes, kept, reasons, extras, unsaved, checkpoint: None }
     }
 
     /// The last round with an outcome, or round 0.
@@ -100,12 +106,40 @@ impl CommitState {
         CommitState { unsaved: self.decided.0.saturating_sub(round.0), ..self }
     }
 
-    /// The committed rounds that can still be read, oldest first.
+    /// The last `keep` scatters that committed, oldest first.
     pub fn kept(&self) -> &[Record] {
         &self.kept
     }
 
-    /// The last scatter or gather that committed, or round 0.
+    /// The last checkpoint.
+    pub fn checkpoint(&self) -> Option<&Arc<CheckpointRecord>> {
+        self.checkpoint.as_ref()
+    }
+
+    /// The scatters that can be read only because the last checkpoint names them, each once.
+    pub fn pinned(&self) -> impl Iterator<Item = &Record> {
+        let named = self.checkpoint.as_ref().map_or(&[][..], |checkpoint| &checkpoint.pinned);
+        let is_first = move |&(at, record): &(usize, &Record)| !named[..at].contains(record);
+        named.iter().enumerate().filter(is_first).map(|(_, it)| it).filter(|it| self.has_expired(it.round))
+    }
+
+    /// All scatters that can be read: the pinned ones, and then the kept ones.
+    pub fn readable(&self) -> impl Iterator<Item = &Record> {
+        self.pinned().chain(&self.kept)
+    }
+
+    /// All of `owner`'s blocks that must be on disks: those of the readable scatters, and of the last checkpoint.
+    pub fn blocks_of(&self, owner: Rank) -> impl Iterator<Item = BlockId> {
+        let of_scatters = self.readable().map(move |record| record.block(owner));
+        of_scatters.chain(self.checkpoint.as_ref().map(|checkpoint| checkpoint.block(owner)))
+    }
+
+    /// Whether a block is among [those of](Self::blocks_of) its owner.
+    pub fn keeps(&self, id: BlockId) -> bool {
+        self.blocks_of(id.owner).any(|kept| kept == id)
+    }
+
+    /// The last scatter, gather or checkpoint that committed, or round 0.
     pub fn last_commit(&self) -> Round {
         self.kept.last().map_or(Round(0), |record| record.round).max(self.extras.gathers.last())
     }
@@ -125,18 +159,21 @@ impl CommitState {
         self.closes.last() == Some(&self.decided)
     }
 
-    /// Whether `round` is older than all that are kept.
+    /// Whether `round` is older than all that are kept. It may still be [pinned](Self::pinned).
     pub fn has_expired(&self, round: Round) -> bool {
         round <= self.expired
     }
 
     /// The outcome of `round`, unless it is undecided or has expired.
     pub fn outcome(&self, round: Round) -> Option<Outcome> {
+        if let Some(record) = self.readable().find(|record| record.round == round) {
+            return Some(Outcome::Committed(*record));
+        }
+        if let Some(checkpoint) = self.checkpoint.as_ref().filter(|checkpoint| checkpoint.round == round) {
+            return Some(Outcome::Gathered(checkpoint.epoch));
+        }
         if round > self.decided || self.has_expired(round) {
             return None;
-        }
-        if let Some(record) = self.kept.iter().find(|record| record.round == round) {
-            return Some(Outcome::Committed(*record));
         }
         if self.closes.contains(&round) {
             return Some(Outcome::Closed);
@@ -212,6 +249,10 @@ impl CommitState {
             // Only a kept scatter or a failure ends a run, so there is room as long as the failures have theirs.
             Outcome::Gathered(epoch) => {
                 self.extras.gathers.push(round, epoch, 1 + keep as usize + REASONS_KEPT)
+            }
+            Outcome::Checkpointed(checkpoint) => {
+                let epoch = self.checkpoint.insert(checkpoint).epoch;
+                self.push(Outcome::Gathered(epoch), keep)
             }
             Outcome::Failed(fault) => {
                 // A job that has resumed with a lower `keep` may need that room in order to commit at all.

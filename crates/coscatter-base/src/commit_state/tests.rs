@@ -125,3 +125,29 @@ fn every_close_is_given_as_one_or_has_expired_and_never_as_a_failure() {
         }
     }
 }
+
+fn checkpoint(earlier: &CommitState, rounds: &[u64]) -> CommitState {
+    let find = |&round: &u64| *earlier.readable().find(|it| it.round == Round(round)).unwrap();
+    let (round, pinned) = (earlier.decided().next(), rounds.iter().map(find).collect());
+    let record = CheckpointRecord { round, epoch: EPOCH, ranks: 1, tag: 0, item_bytes: 1, items: 0, pinned };
+    after(earlier, [Outcome::Checkpointed(record.into())])
+}
+
+#[test]
+fn a_checkpoint_and_its_rounds_outlast_any_number_of_scatters_and_go_with_the_next_checkpoint() {
+    let stored = |state: &CommitState| Vec::from_iter(state.blocks_of(Rank(0)).map(|id| id.round.0));
+    let first = checkpoint(&after(&CommitState::default(), (1..=3).map(Round).map(scatter)), &[2, 1, 2]);
+    assert_eq!((stored(&first), first.last_commit()), (vec![1, 2, 3, 4], Round(4)));
+
+    let later = after(&first, (5..=200).map(Round).map(scatter).chain([failure(0)]));
+    assert_eq!(stored(&later), [2, 1, 198, 199, 200, 4]);
+    let outcomes = [2, 3, 4].map(|round| later.outcome(Round(round)));
+    assert_eq!(outcomes, [Some(scatter(Round(2))), None, Some(GATHERED)]);
+    assert_eq!(decode(&encode(&later)), Ok(later.clone()));
+
+    let second = checkpoint(&later, &[1, 200]);
+    assert_eq!(stored(&second), [1, 198, 199, 200, 202]);
+    let third = checkpoint(&second, &[]);
+    assert_eq!((stored(&third), third.outcome(Round(202))), (vec![198, 199, 200, 203], Some(GATHERED)));
+    assert!(third.extends(&first) && !after(&later, [failure(1)]).extends(&second));
+}

@@ -14,16 +14,16 @@
 use super::{Control, decode_state};
 use crate::history::state::{Epoch, EpochConfig, RecoveryState};
 use crate::recovery::Step;
-use coscatter_base::{BlockId, CommitState, OtherStore, Roster, Stop};
+use coscatter_base::{BlockId, CommitState, OtherStore, Rank, Roster, Stop};
 use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
 /// How many are named.
 const MOST_NAMED: usize = 4;
 
-/// Whether some owner and its partner both lack the last scatter that `next` keeps.
+/// Whether some owner and its partner both lack the last scatter or checkpoint that `next` keeps.
 pub(super) fn may_lack_blocks(all: &RecoveryState, roster: &Roster, next: &EpochConfig) -> bool {
-    let Some(last) = next.commit_state.kept().last() else { return false };
+    let Some(last) = next.commit_state.blocks_of(Rank(0)).max() else { return false };
     let lacking = BTreeSet::from_iter(all.without_blocks_since(last.round));
     lacking.iter().any(|&owner| roster.topology().partner(owner).is_none_or(|it| lacking.contains(&it)))
 }
@@ -118,7 +118,7 @@ impl Control {
         let naming = |is_missed: &dyn Fn(&BlockId) -> bool| {
             self.name_stores(|store| store.blocks.iter().any(is_missed))
         };
-        let is_kept = |id: &BlockId| commit_state.kept().iter().any(|record| record.block(id.owner) == *id);
+        let is_kept = |id: &BlockId| commit_state.keeps(*id);
         let cause = match (naming(&|id| lost.contains(id)), naming(&is_kept)) {
             (Some(cause), _) => cause,
             (None, Some(cause)) if has_loss? => cause,

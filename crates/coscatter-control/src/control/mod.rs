@@ -19,8 +19,8 @@ use crate::recovery::{Attempt, Ballot, PendingConfig, Step};
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
-    CommitState, Durability, EpochId, Fault, Location, Malformed, MemberInfo, OtherStore, Outcome, Rank,
-    Roster, Round, Settings, Spec, Stop, Time, Uptime,
+    CheckpointRecord, CommitState, Durability, EpochId, Fault, Location, Malformed, MemberInfo, OtherStore,
+    Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
 };
 use coscatter_channel::Mail;
 use std::collections::VecDeque;
@@ -246,6 +246,12 @@ impl Control {
             }
             None => self.offer(yes),
         }
+    }
+
+    /// The first undecided round is this checkpoint, and this rank has stored its block and its copies of others'.
+    pub fn vote_for_checkpoint(&mut self, checkpoint: Arc<CheckpointRecord>) {
+        self.serving().into_iter().for_each(|coordinator| coordinator.set_checkpoint(checkpoint.clone()));
+        self.offer(Yes { stores: None, balance: 0 });
     }
 
     fn offer(&mut self, yes: Yes) {

@@ -24,6 +24,7 @@ impl CommitId {
         let epoch = match commit_state.outcome(round)? {
             Outcome::Committed(record) => record.epoch,
             Outcome::Gathered(epoch) => epoch,
+            Outcome::Checkpointed(checkpoint) => checkpoint.epoch,
             Outcome::Closed | Outcome::Failed(_) => return None,
         };
         Some(CommitId { round, epoch, history })

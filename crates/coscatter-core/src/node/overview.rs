@@ -107,7 +107,7 @@ impl Node {
             let (tag, fault) = match outcome {
                 Some(Outcome::Committed(record)) => (Some(record.spec.tag), None),
                 Some(Outcome::Failed(fault)) => (None, Some(fault)),
-                Some(Outcome::Closed | Outcome::Gathered(_)) => (None, None),
+                Some(Outcome::Closed | Outcome::Gathered(_) | Outcome::Checkpointed(_)) => (None, None),
                 None => break,
             };
             match all.last_mut() {

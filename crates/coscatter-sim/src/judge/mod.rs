@@ -361,6 +361,7 @@ impl Judge {
                 self.expect_scatter(record, &calls);
             }
             Outcome::Gathered(_) => self.expect_gather(round, &calls)?,
+            Outcome::Checkpointed(_) => bail!("a proposal was given as an outcome"),
             Outcome::Closed => {
                 self.is_closed = true;
                 return all(&|call| matches!(call, Submission::Close));

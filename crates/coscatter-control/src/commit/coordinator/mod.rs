@@ -16,8 +16,8 @@ use crate::liveness::suspicion::{Inquiry, Report, Reported};
 use crate::liveness::watch::{Heartbeat, Presence, Watch};
 use coscatter_base::codec::decode;
 use coscatter_base::{
-    CommitState, EpochId, Fault, Malformed, MemberInfo, Outcome, Rank, Record, Roster, Round, Settings, Spec,
-    Time,
+    CheckpointRecord, CommitState, EpochId, Fault, Malformed, MemberInfo, Outcome, Rank, Record, Roster,
+    Round, Settings, Spec, Time,
 };
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,8 @@ struct Votes {
     /// When this rank first knew that any rank has called it.
     awaited_since: Option<Time>,
     own: Option<Yes>,
+    /// What is to be recorded, if the round is a checkpoint.
+    checkpoint: Option<Arc<CheckpointRecord>>,
     /// The last outcome was first heard as unsaved, and the labels of this round's blocks may say so.
     follows_unsaved: bool,
     /// This rank's yes, while it waits to hear that all is saved.
@@ -197,6 +199,10 @@ impl Coordinator {
 
     pub fn called(&mut self, now: Time) {
         self.tally.called_at.get_or_insert(now);
+    }
+
+    pub fn set_checkpoint(&mut self, checkpoint: Arc<CheckpointRecord>) {
+        self.tally.checkpoint = Some(checkpoint);
     }
 
     /// Gives `yes` back if it can be cast at once. Otherwise it comes from [`Coordinator::release`].
@@ -437,7 +443,9 @@ impl Coordinator {
                 self.tally.yes_sent = true;
                 let (epoch, ranks) = (self.epoch(), self.epoch_config.epoch.size);
                 let scattered = |spec| Outcome::Committed(Record { round, epoch, spec, ranks });
-                (Message::Yes(round, self.tally.balance), stores.map_or(Outcome::Gathered(epoch), scattered))
+                let other =
+                    self.tally.checkpoint.clone().map_or(Outcome::Gathered(epoch), Outcome::Checkpointed);
+                (Message::Yes(round, self.tally.balance), stores.map_or(other, scattered))
             }
             _ => return,
         };

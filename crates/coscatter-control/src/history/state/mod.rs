@@ -95,6 +95,7 @@ impl Memory {
             Some(Outcome::Committed(Record { epoch, .. }) | Outcome::Gathered(epoch)) => {
                 epoch == commit.epoch
             }
+            Some(Outcome::Checkpointed(checkpoint)) => checkpoint.epoch == commit.epoch,
             Some(Outcome::Closed | Outcome::Failed(_)) => false,
             None if commit.epoch == epoch.id => commit.round <= self.heard.last_commit(),
             None => epoch.has_inherited(commit),

@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 
 impl RecoveryState {
     /// The voters of `old` whose stores are not among those with these member infos, or are from before that epoch, or
-    /// from before the last scatter in `all` that is remembered of it.
+    /// from before the last scatter or checkpoint in `all` that is remembered of it.
     ///
     /// Any other is sealed: it is the same process, which has promised, or it holds the lock that the old one would
     /// need. If those meet every majority, the rest can decide nothing more, and one of their logs has all that was decided.
     pub(super) fn lost_voters(&self, old: &Epoch, all: &Memory, member_infos: &[MemberInfo]) -> Vec<Rank> {
         // A voter's log may lag. But no commit is proposed until every rank has stored a block of that round.
-        let scatters = [&all.heard, &all.tail.commit_state].map(|commit_state| commit_state.kept().last());
-        let last = scatters.into_iter().flatten().filter(|it| it.epoch == old.id).map(|it| it.round).max();
+        let blocks = [&all.heard, &all.tail.commit_state].map(|commit_state| commit_state.blocks_of(Rank(0)));
+        let last = blocks.into_iter().flatten().filter(|it| it.epoch == old.id).map(|it| it.round).max();
         let stale = self.ranks(|it| it.decided.max(it.stored) < last.unwrap_or(Round(0)));
         // A copy of a store has its id, so that alone shows nothing.
         // A running process's epoch is chosen before a later one that never began, which a sound disk may have stored.
