@@ -19,6 +19,8 @@ pub struct HostName {
     pub name: String,
     /// Tells apart machines and network namespaces that go by one name. The bits of [`KERNEL`](Self::KERNEL) name only the machine.
     pub machine: u64,
+    /// A digest of the name of its failure domain, such as a rack, if the user has given one.
+    pub domain: Option<u32>,
 }
 
 impl HostName {
@@ -62,7 +64,13 @@ impl Roster {
         let kernels = grouped(hosts().map(|host| host.machine & HostName::KERNEL)).1;
         let names = grouped(hosts().map(|host| &host.name)).1;
         let domains = [connected(member_infos.len(), kernels.iter().chain(&names)), kernels, names];
-        if let Some(domains) = domains.into_iter().find(|domains| domains.len() > 1) {
+        let machines = domains.into_iter().find(|domains| domains.len() > 1);
+        // A domain that the user has named joins whole machines. One that joins all says nothing.
+        let mut named = grouped(hosts().map(|host| host.domain)).1;
+        named.retain(|ranks| member_infos[ranks[0].index()].host.domain.is_some());
+        let parts = machines.as_ref().unwrap_or(&topology.members);
+        let racks = connected(member_infos.len(), parts.iter().chain(&named));
+        if let Some(domains) = Some(racks).filter(|racks| racks.len() > 1).or(machines) {
             topology.spread_over(domains);
         }
         (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology })
@@ -328,7 +336,7 @@ mod tests {
     fn copies_and_most_voters_leave_a_machine_whose_ranks_count_as_several_hosts() {
         let (durability, policy) = Default::default();
         let job_config = crate::JobConfig { size: 12, budget_bytes: 0, durability, keep: 2, policy };
-        let name = |name: u32, machine: u64| HostName { name: name.to_string(), machine };
+        let name = |name: u32, machine: u64| HostName { name: name.to_string(), machine, domain: None };
         let hosts: [&dyn Fn(u32) -> HostName; 4] = [
             // Two member infos a machine, no shared memory, and containers with boot ids or names of their own.
             &|rank| name(rank / 6, (rank / 3).into()),
@@ -351,6 +359,37 @@ mod tests {
             assert!(topology.ranks().all(|owner| topology.partner(owner).unwrap().0 / 6 != owner.0 / 6));
             assert_eq!(Vec::from_iter(topology.voters().iter().map(|voter| voter.0 / 6)), [0, 1, 0, 1]);
         }
+    }
+
+    #[test]
+    fn copies_and_half_of_the_voters_leave_each_named_domain() {
+        let (durability, policy) = Default::default();
+        let job_config = crate::JobConfig { size: 24, budget_bytes: 0, durability, keep: 2, policy };
+        let topology = |domain: &dyn Fn(u32) -> Option<u32>| {
+            let member_info = |rank: u32| MemberInfo {
+                rank: Rank(rank),
+                incarnation: Incarnation(1),
+                address: ([127, 0, 0, 1], 1).into(),
+                host: HostName { name: (rank / 2).to_string(), machine: 0, domain: domain(rank / 2) },
+                store: 0,
+                job_config,
+            };
+            Roster::new((0..24).map(member_info).collect()).unwrap().topology
+        };
+        // Striped, halved, unequal, and named for only some hosts.
+        let racks: [&dyn Fn(u32) -> Option<u32>; 4] =
+            [&|host| Some(host % 4), &|host| Some(host / 6), &|host| Some(host / 9), &|host| {
+                (host < 6).then_some(0)
+            }];
+        for rack in racks {
+            let (topology, place) = (topology(rack), |rank: Rank| rack(rank.0 / 2).ok_or(rank.0 / 2));
+            for rank in topology.ranks() {
+                assert_ne!(place(topology.partner(rank).unwrap()), place(rank));
+                let beside = topology.voters.iter().filter(|&&voter| place(voter) == place(rank));
+                assert!(2 * beside.count() <= topology.voters.len());
+            }
+        }
+        assert_eq!(topology(&|_| Some(7)), topology(&|_| None));
     }
 
     #[test]

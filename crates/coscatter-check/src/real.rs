@@ -257,7 +257,7 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
         rank: Rank(rank as u32),
         incarnation: Incarnation(0),
         address: ([127, 0, 0, 1], 0).into(),
-        host: HostName { name: String::new(), machine: 0 },
+        host: HostName { name: String::new(), machine: 0, domain: None },
         store: state.members[rank].disk.store.into(),
         job_config,
     };

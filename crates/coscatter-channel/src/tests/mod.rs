@@ -26,7 +26,7 @@ impl Ranks {
             rank: Rank(rank),
             incarnation: Incarnation(1),
             address: ([127, 0, 0, 1], 1).into(),
-            host: HostName { name: String::new(), machine },
+            host: HostName { name: String::new(), machine, domain: None },
             store: 0,
             job_config,
         };

@@ -91,7 +91,7 @@ pub(super) fn host_name(configured: Option<String>, ip: IpAddr) -> HostName {
     };
     let kernel = hash(&boot) & HostName::KERNEL;
     let machine = kernel | hash(&format!("{boot} {namespace} {user} {ip}")) & !HostName::KERNEL;
-    HostName { name: configured.unwrap_or(own_name), machine }
+    HostName { name: configured.unwrap_or(own_name), machine, domain: None }
 }
 
 /// How many descriptors the program holds beyond the usual ones. Without `/proc`, none are known.

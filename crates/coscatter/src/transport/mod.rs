@@ -66,6 +66,7 @@ pub(crate) struct NetConfig {
     pub interface: Option<String>,
     pub ports: Option<RangeInclusive<u16>>,
     pub host: Option<String>,
+    pub domain: Option<u32>,
 }
 
 /// Every socket of one rank.
@@ -102,7 +103,7 @@ impl Net {
         };
         let poll = mio::Poll::new().map_err(failed)?;
         let waker = mio::Waker::new(poll.registry(), Source::Waker.token()).map_err(failed)?;
-        let host = machine::host_name(config.host, ip);
+        let host = HostName { domain: config.domain, ..machine::host_name(config.host, ip) };
         let mut context = Context::new(config.key, config.rank, config.job_config, host, poll);
         let (listeners, address) = if alone {
             (Listeners::default(), SocketAddr::new(ip, 0))

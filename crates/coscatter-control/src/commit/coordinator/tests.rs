@@ -13,7 +13,7 @@ fn learnt_under_seal(outcome: Outcome) -> Option<Outcome> {
         Settings { rank: me, job_config, timeout: Duration::from_secs(10), estimates: false, planted: None };
     let member_info = |rank: u32| {
         let (address, host) =
-            (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: rank.into() });
+            (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: rank.into(), domain: None });
         MemberInfo { rank: Rank(rank), incarnation: Incarnation(1), address, host, store: 0, job_config }
     };
     let roster = Arc::new(Roster::new(vec![member_info(0), member_info(1)]).unwrap());

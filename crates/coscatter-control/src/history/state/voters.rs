@@ -85,7 +85,8 @@ fn a_voter_that_has_stored_a_pending_config_of_the_running_epoch_is_not_lost_and
     let job_config =
         JobConfig { size: 2, budget_bytes: JobConfig::min_budget_bytes(2), durability, keep: 2, policy };
     let member_infos = [Rank(0), Rank(1)].map(|rank| {
-        let (address, host) = (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0 });
+        let (address, host) =
+            (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0, domain: None });
         MemberInfo { rank, incarnation: Incarnation(1), address, host, store: 0, job_config }
     });
     let epoch = |number| {

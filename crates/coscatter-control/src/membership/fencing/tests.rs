@@ -8,7 +8,8 @@ const fn at(seconds: u64) -> Time {
 fn process(wall_clock: u16) -> Contender {
     let (durability, policy) = (Durability::Bare, Policy::Direct);
     let job_config = JobConfig { size: 2, budget_bytes: 0, durability, keep: 1, policy };
-    let (address, host) = (([10, 0, 0, 1], wall_clock).into(), HostName { name: String::new(), machine: 0 });
+    let (address, host) =
+        (([10, 0, 0, 1], wall_clock).into(), HostName { name: String::new(), machine: 0, domain: None });
     let incarnation = Incarnation(wall_clock.into());
     Contender::new(MemberInfo { rank: Rank(1), incarnation, address, host, store: 0, job_config }, 0)
 }

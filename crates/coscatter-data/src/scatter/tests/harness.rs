@@ -171,7 +171,7 @@ impl Running {
             rank: Rank(rank),
             incarnation: Incarnation(1),
             address: ([127, 0, 0, 1], 1).into(),
-            host: HostName { name: String::new(), machine: (job.host)(rank).into() },
+            host: HostName { name: String::new(), machine: (job.host)(rank).into(), domain: None },
             store: 0,
             job_config,
         };

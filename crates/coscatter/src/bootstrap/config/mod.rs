@@ -52,6 +52,8 @@ pub struct Config {
     pub key: Option<Key>,
     /// `COSCATTER_HOST`: ranks with one name on one machine share memory. Default: the machine's name.
     pub host: Option<String>,
+    /// `COSCATTER_DOMAIN`: machines with one name may fail together, as a rack does, so copies leave it. Default: none.
+    pub domain: Option<String>,
     /// `COSCATTER_INTERFACE`: an address or an interface's name. Default: what routes to the seeds.
     pub interface: Option<String>,
     /// `COSCATTER_PORTS`: the ports on which a rank may listen. Default: any.
@@ -122,6 +124,7 @@ impl Default for Config {
             seeds: Vec::new(),
             key: None,
             host: None,
+            domain: None,
             interface: None,
             ports: None,
             store: None,
@@ -337,6 +340,7 @@ impl fmt::Debug for Config {
             .field("rank", &self.rank)
             .field("size", &self.size)
             .field("host", &self.host)
+            .field("domain", &self.domain)
             .field("interface", &self.interface)
             .field("ports", &self.ports)
             .field("store", &self.store)

@@ -22,6 +22,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_KEY", |config, text| text::key(text.as_bytes()).map(|key| config.key = Some(key))),
     ("COSCATTER_KEY_FILE", |config, text| text::key_file(text).map(|key| config.key = Some(key))),
     ("COSCATTER_HOST", |config, text| text::name(text).map(|host| config.host = Some(host))),
+    ("COSCATTER_DOMAIN", |config, text| text::name(text).map(|name| config.domain = Some(name))),
     ("COSCATTER_INTERFACE", |config, text| text::name(text).map(|name| config.interface = Some(name))),
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),

@@ -148,6 +148,7 @@ fn net_config(config: &Config, settings: &Settings, key: Key) -> NetConfig {
         interface: config.interface.clone(),
         ports: config.ports.clone(),
         host: config.host.clone(),
+        domain: config.domain.as_ref().map(|name| coscatter_base::codec::checksum(name.as_bytes())),
     }
 }
 

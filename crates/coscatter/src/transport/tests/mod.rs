@@ -69,6 +69,7 @@ fn config(rank: u32, host: &str) -> NetConfig {
         interface: None,
         ports: None,
         host,
+        domain: None,
     }
 }
 
