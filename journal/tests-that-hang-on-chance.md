@@ -64,6 +64,9 @@ The 56 was chosen among three values by these very tests, and *halo and shore* h
 In 24 draws of a first step among six equal hosts, the last host's link looked 0.84 to 1.39 times as full as the median's, and 5 or 6 were over 1.25. With the charge for frames it was 1.00 to 1.42, and 7 to 9.
 The cause was not traced; probably it is the throttle's start. The test asserted the limit of one draw, which had come to 1.25 within rounding. No promise rests on it.
 
-## What stays
+## A generator for each call
 
-Inputs still come from the shared generator. Giving callers their own would stop the wire from dealing new jobs, but would itself deal every test a new one.
+Before the data path was rebuilt, and while all tests passed, each call got a generator of its own, from the seed, the round and the process. Inputs now stay when the wire changes. Delays and losses are still dealt anew.
+
+That dealt every test a new job once, and 221 of 222 passed. The other stages a paused process that wakes to a veto. The simulator drops a killed sender's last frames by a coin's toss, so in some draws there was no veto to hear.
+It now runs 16 draws. The process must be shut out in all, and must hear the veto in at least four.

@@ -148,7 +148,9 @@ impl Caller {
     }
 
     fn begin(&mut self, around: &mut Surroundings) {
-        let (round, receipt, rng) = (self.next, Arc::new(()), &mut around.agenda.rng);
+        let (round, receipt) = (self.next, Arc::new(()));
+        // A call has a generator of its own, so that a seed's inputs stay when the system's timing changes.
+        let rng = &mut Rng::with_seed(mix(mix(mix(around.scenario.seed) ^ round.0) ^ self.pid as u64));
         let is_close = around.habits.close_at.is_some_and(|at| round.0 >= at);
         let blunders = around.habits.blunder && rng.one_in(4 * around.scenario.size() as u32);
         let blunder = blunders.then(|| rng.u32(..4));
