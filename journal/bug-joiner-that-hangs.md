@@ -7,6 +7,7 @@ The next round fails as *unreachable* after another timeout: 4.4 s from the faul
 
 **Cause.** By the trace: most voters must each see a whole timeout of silence, and one that has had nothing to send to the new process begins only in the new epoch.
 
-**Still open.** No fix was tried. Voters would have to watch a process that is not yet in their epoch, and there was no time to check such a change to the recovery.
+**Fix.** With each heartbeat, the old epoch's voters ping up to 16 ranks that they know to have restarted, also under seal. The channel outlasts the epoch, so each has seen the whole silence when the new one begins.
+A voter that has itself just restarted has no old epoch, and still begins late. That case was not staged.
 
-**Test.** `known_issue_a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_after_two_timeouts` in `scale/scenes/newcomers.rs` is expected to fail.
+**Test.** `a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_in_time` hangs it at 60 moments. It failed before.

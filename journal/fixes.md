@@ -143,7 +143,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [On two hosts, one rank merged all of a hot block](bug-two-hosts-move-nothing.md) | **in part** |
 | [A join that could not open `state` named only the folder](bug-unreadable-state-not-named.md) | fixed |
 | [A rank could make its view of a neighbour's pool writable](bug-writable-view.md) | fixed |
-| [A rank that hangs at the end of its join is named as *unreachable* only after two timeouts](bug-joiner-that-hangs.md) | **open** |
+| [A rank that hangs at the end of its join is named as *unreachable* only after two timeouts](bug-joiner-that-hangs.md) | fixed |
 | [Two calls in doubt: the next call was cancelled on one rank alone](bug-two-doubts.md) | fixed |
 
 ## Attempts to break the fixes

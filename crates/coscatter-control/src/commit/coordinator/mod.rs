@@ -382,6 +382,7 @@ impl Coordinator {
             mail.channels.retry_direct(mail.now);
             self.doubts.expect_answers(mail.now);
             self.watch_proxy(mail);
+            self.watch_newcomers(mail);
         }
         // While a rank is away or replaced, several timers run. One coarse one serves for them all.
         let troubled = !away.is_empty() || !self.replaced.is_empty() || self.inquiry.is_open();

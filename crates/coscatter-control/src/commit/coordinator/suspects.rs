@@ -115,6 +115,13 @@ impl Coordinator {
         }
     }
 
+    /// Voters ping the ranks that have restarted, even under seal. If one hangs in its join, they have all seen its whole silence.
+    pub(super) fn watch_newcomers(&self, mail: &mut Mail) {
+        if self.epoch_config.epoch.has_voter(mail.me) {
+            self.replaced.keys().take(Fault::MAX_LISTED).for_each(|&rank| self.sound(mail, rank));
+        }
+    }
+
     /// The rank for whose absence the last round failed.
     fn last_named(&self) -> Option<Rank> {
         match self.commit_state.outcome(self.commit_state.decided()) {

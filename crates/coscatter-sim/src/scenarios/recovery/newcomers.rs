@@ -147,10 +147,9 @@ fn known_issue_a_leftover_whose_successor_comes_late_has_the_job_refused() {
     );
 }
 
-/// The recovery waits a timeout for it, and fails a round as *restarted*. Only then does the last voter begin to wait for it.
+/// The recovery waits a timeout for it, and fails a round as *restarted*. The voters must not begin to wait only then.
 #[test]
-#[should_panic(expected = "is named late")]
-fn known_issue_a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_after_two_timeouts() {
+fn a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_in_time() {
     let is_late = (0..60).any(|moment| {
         let mut trial = job(&[0, 0, 0, 1, 1, 1], 1);
         trial.job.kill(1);
