@@ -116,7 +116,7 @@ fn measure(case: Case, start: &Barrier) -> String {
             sums.add(entries).expect("memory");
         }
     };
-    let (mut run, mut decoded, mut bytes, mut counts) = (Run::default(), Vec::new(), Vec::new(), [0; 3]);
+    let (mut run, mut bytes, mut counts) = (Run::default(), Vec::new(), [0; 3]);
     start.wait();
     let [add_ns, drain, encode, decode, merge, finish] = best_ns(|lap| {
         counts = [0; 3];
@@ -130,9 +130,7 @@ fn measure(case: Case, start: &Barrier) -> String {
             lap(2);
             run.decode(ty, &bytes).expect("the run was just encoded");
             lap(3);
-            decoded.clear();
-            run.append_to(&mut decoded);
-            sums.add(&decoded).expect("memory");
+            sums.add_run(&run).expect("memory");
             lap(4);
             let more = [run.entries(), run.slots.len(), bytes.len()];
             counts = std::array::from_fn(|at| counts[at] + more[at]);

@@ -5,6 +5,7 @@ use super::fold;
 use super::fold::{Add, And, Extreme, Folded, Or, Xor};
 use super::located::Winners;
 use super::run::{Entry, Run};
+use super::sum::limbs::{Limbs, Scale};
 use super::sum::{self, ExactSum};
 use super::table::{Dense, NoMemory, Table};
 use super::writes::Writes;
@@ -57,7 +58,7 @@ pub fn slot_bytes(op: Op, ty: Type, span_bits: u32) -> usize {
 }
 
 impl Accumulator {
-    /// An empty accumulator. `slots` is a power of two from 64 to 65,536.
+    /// An empty accumulator. `slots` is a power of two from 64 to 2^31.
     ///
     /// The tables of a float sum start at 20 bytes a slot, and grow to no more than `most_slot_bytes`. Terms
     /// that would need more wait in a list, which counts in [`bytes`](Self::bytes). The sums stay exact.
@@ -71,7 +72,7 @@ impl Accumulator {
         most_slot_bytes: usize,
         inexact: bool,
     ) -> Result<Accumulator, NoMemory> {
-        assert!(slots.is_power_of_two() && (64..=1 << 16).contains(&slots), "a tile of {slots} slots");
+        assert!(slots.is_power_of_two() && (64..=1 << 31).contains(&slots), "a tile of {slots} slots");
         let inexact = inexact && cfg!(debug_assertions);
         let table = match (op, ty.is_float()) {
             (Op::Sum, true) if inexact => AnyTable::Inexact(Folded::new(Add(ty), slots)?),
@@ -100,6 +101,30 @@ impl Accumulator {
     /// If the operation takes pairs, and the number of entries is odd.
     pub fn add(&mut self, entries: &[Entry]) -> Result<(), NoMemory> {
         with_table!(&mut self.table, table => table.add(entries))
+    }
+
+    /// The same for slots and words that lie apart. Those of the longer slice that have no match are ignored.
+    pub fn add_columns(&mut self, slots: &[u32], words: &[u64]) -> Result<(), NoMemory> {
+        let count = slots.len().min(words.len());
+        with_table!(&mut self.table, table => table.add((&slots[..count], &words[..count])))
+    }
+
+    /// Adds the entries of a run, extras included.
+    pub fn add_run(&mut self, run: &Run) -> Result<(), NoMemory> {
+        self.add_columns(&run.slots, &run.words)?;
+        self.add_columns(&run.extra_slots, &run.extra_words)
+    }
+
+    /// The limbs of an exact sum, to which the caller adds terms that `scale` has split. None if it has another scale, or planes.
+    ///
+    /// The caller must [`carry`](Self::carry) a slot that is full within `MOST_UNCHECKED_TERMS`.
+    pub fn limbs(&mut self, scale: Scale) -> Option<&mut [Limbs]> {
+        if let AnyTable::Exact(sums) = &mut self.table { sums.limbs(scale) } else { None }
+    }
+
+    /// Makes room for more terms in the limbs of a slot, if they are full.
+    pub fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
+        if let AnyTable::Exact(sums) = &mut self.table { sums.carry(slot) } else { Ok(()) }
     }
 
     /// Starts to fetch the first of some entries. Call it a page ahead, or each [`add`](Self::add) begins by waiting for DRAM.
@@ -145,19 +170,10 @@ impl Accumulator {
 
     /// Faults in the pages of an empty table, which are otherwise touched one by one as writes reach them.
     pub fn populate(&mut self) -> Result<(), NoMemory> {
-        // A float sum lists a few writes and ranks them, in other arrays than it has for many.
-        for (slots, ranks) in [(self.slots / 4, true), (self.slots, false)] {
-            for first in (0..slots).step_by(16) {
-                self.add(&std::array::from_fn::<_, 16, _>(|at| Entry {
-                    slot: (first + at) as u16,
-                    word: 0,
-                }))?;
-            }
-            if ranks {
-                self.drain(64, &mut Run::default());
-            }
-            self.clear();
+        for first in (0..self.slots as u32).step_by(64) {
+            self.add_columns(&[first, first + 1], &[0; 2])?;
         }
+        self.clear();
         self.is_populated = true;
         Ok(())
     }

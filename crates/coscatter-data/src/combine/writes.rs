@@ -2,7 +2,6 @@
 
 use super::run::Entry;
 use coscatter_os::cpu::prefetch;
-use std::ops::Deref;
 
 /// A slot, which may be any number until it is masked, and a word.
 pub(super) type Write = (usize, u64);
@@ -10,19 +9,12 @@ pub(super) type Write = (usize, u64);
 /// How many writes ahead the input is fetched. It usually comes from DRAM.
 const INPUT_AHEAD: usize = 192;
 
-pub(super) trait Writes: Copy + Deref<Target = [Entry]> {
+pub(super) trait Writes: Copy {
+    fn len(self) -> usize;
     fn split_at(self, count: usize) -> (Self, Self);
-
-    #[inline(always)]
-    fn get(self, at: usize) -> Write {
-        (self[at].slot.into(), self[at].word)
-    }
-
+    fn get(self, at: usize) -> Write;
     /// Starts to fetch the write at `at`, which may lie beyond the end: the next page often follows.
-    #[inline(always)]
-    fn fetch(self, at: usize) {
-        prefetch(self.as_ptr(), at);
-    }
+    fn fetch(self, at: usize);
 
     /// Starts to fetch the first writes, which no earlier step of a loop can.
     #[inline(always)]
@@ -58,20 +50,50 @@ pub(super) trait Writes: Copy + Deref<Target = [Entry]> {
             each(self.get(at));
         }
     }
-
-    /// Appends them to a list, which has the room.
-    #[inline(always)]
-    fn append_to(self, list: &mut Vec<Entry>) {
-        self.fetch_start();
-        list.extend_from_slice(&self);
-    }
 }
 
 impl Writes for &[Entry] {
     #[inline(always)]
+    fn len(self) -> usize {
+        <[Entry]>::len(self)
+    }
+
+    #[inline(always)]
     fn split_at(self, count: usize) -> (Self, Self) {
         <[Entry]>::split_at(self, count)
     }
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self[at].slot.into(), self[at].word)
+    }
+
+    #[inline(always)]
+    fn fetch(self, at: usize) {
+        prefetch(self.as_ptr(), at);
+    }
+}
+
+/// Slots and as many words. They have just been made, and are in the cache.
+impl Writes for (&[u32], &[u64]) {
+    #[inline(always)]
+    fn len(self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    fn split_at(self, count: usize) -> (Self, Self) {
+        let (slots, words) = (self.0.split_at(count), self.1[..self.0.len()].split_at(count));
+        ((slots.0, words.0), (slots.1, words.1))
+    }
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self.0[at] as usize, self.1[at])
+    }
+
+    #[inline(always)]
+    fn fetch(self, _: usize) {}
 }
 
 /// The mask that takes a slot modulo the length of `table`. It also shows the compiler that the index is in bounds.

@@ -90,7 +90,6 @@ fn silence_the_others(exchange: &mut Exchange, topology: &Topology) {
 struct StandIn {
     table: Accumulator,
     run: Run,
-    decoded: Vec<Entry>,
     /// It rounds as many buckets as the next host has.
     finished: BTreeSet<u64>,
     entries: u64,
@@ -107,9 +106,7 @@ impl StandIn {
                 }
                 Form::Run | Form::TaggedRun => {
                     self.run.decode(Type::F64, &data).unwrap();
-                    self.decoded.clear();
-                    self.run.append_to(&mut self.decoded);
-                    self.table.add(&self.decoded).unwrap();
+                    self.table.add_run(&self.run).unwrap();
                     self.entries += self.run.entries() as u64;
                 }
             }
@@ -172,13 +169,8 @@ fn report_cost_of_a_write() {
     let (context, address_bytes) = (&all[0].0.context, encode(&all[0].0.topic()).len());
     let table =
         Accumulators::default().take(context, context.routes.tiling.slots(), accumulators::Use::Merging);
-    let mut stand_in = StandIn {
-        table: table.unwrap(),
-        run: Run::default(),
-        decoded: Vec::new(),
-        finished: BTreeSet::new(),
-        entries: 0,
-    };
+    let mut stand_in =
+        StandIn { table: table.unwrap(), run: Run::default(), finished: BTreeSet::new(), entries: 0 };
 
     let (mut bytes_sent, mut messages_sent, mut is_busy) = (0, 0, true);
     while std::mem::take(&mut is_busy) {

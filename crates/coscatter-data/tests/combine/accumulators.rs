@@ -74,6 +74,40 @@ fn a_partial_sum_of_2_to_the_60_largest_values_still_cancels() {
 }
 
 #[test]
+fn millions_of_the_largest_terms_that_limbs_take_stay_exact() {
+    // The first term sets the scale, and its last digit is all that the others leave.
+    for (scale, sign) in [1.0, 1e-305, 1e295].into_iter().flat_map(|scale| [(scale, 1.0), (scale, -1.0)]) {
+        let first = f64::from_bits(f64::to_bits(scale) >> 52 << 52 | 1);
+        let large = sign * (256.0 * first.next_down()).next_down();
+        let words = with_each_simd(|| {
+            let mut sums = loaded(Op::Sum, Type::F64, SLOTS, &[(3, first.to_word())]);
+            for write in [(3, large), (4, large), (3, -large)] {
+                sums.add(&entries(&vec![(write.0, write.1.to_word()); 1 << 21])).unwrap();
+            }
+            let mut run = Run::default();
+            sums.finish(&mut run);
+            run.words
+        });
+        assert_eq!(words, [first, large * f64::from(1 << 21)].map(f64::to_word));
+    }
+}
+
+#[test]
+fn a_table_of_a_whole_block_takes_columns_under_every_operation() {
+    let slots: Vec<u32> = (0..3000).map(|at| (mix(at % 1000) % (1 << 20)) as u32).collect();
+    for (op, ty) in OPS.into_iter().map(|op| (op, Type::U64)).chain([(Op::Sum, Type::F64)]) {
+        let words: Vec<u64> = (0..3000).map(|at| (1000 << 52) + mix(!at) % (40 << 52)).collect();
+        let (mut table, mut run) = (Accumulator::new(op, ty, 1 << 20, 64, false).unwrap(), Run::default());
+        table.add_columns(&slots, &words).unwrap();
+        table.finish(&mut run);
+        let mut cells = std::collections::BTreeMap::<u32, Vec<u64>>::new();
+        slots.iter().zip(words).for_each(|(&slot, word)| cells.entry(slot).or_default().push(word));
+        let expected = cells.iter().map(|(&slot, words)| (slot, crate::reference::combine(op, ty, words)));
+        assert!(run.slots.into_iter().zip(run.words).eq(expected), "{op:?}");
+    }
+}
+
+#[test]
 fn infinities_and_nans_follow_ieee() {
     assert_gives(Op::Sum, &[f64::INFINITY, f64::MIN, f64::MIN], f64::INFINITY);
     assert_gives(Op::Sum, &[f64::INFINITY, 1.0, f64::NEG_INFINITY], f64::NAN);
@@ -153,7 +187,7 @@ fn words_of_a_huge_sum() -> Vec<u64> {
 fn memory_reaches_its_claim_to_the_byte_and_a_second_tile_takes_no_more() {
     let mut writes = spread(200, 0, 2047);
     writes.extend(words_of_a_huge_sum().into_iter().map(|word| (0, word)));
-    // A pair with its share of the list takes 20 bytes. Any sum has 2,176 bits, which make 39 digits of 56.
+    // Two limbs with their share of the list take 20 bytes. Any sum has 2,176 bits, which make 39 digits of 56.
     for (op, ty, most) in
         [(Op::Sum, Type::F64, 20 + 39 * 8), (Op::Max, Type::F64, 9), (Op::Sum, Type::U64, 9)]
     {

@@ -1,151 +1,146 @@
-//! A fixed-point sum for every slot of a tile, with only the digits that its terms have needed.
+//! A fixed-point sum in two integer limbs, `high * 2^44 + low` units. A write is one 128-bit addition.
 //!
-//! A *plane* holds one digit of all slots, uncarried. Planes are handed out as terms ask for them, so a new
-//! exponent moves nothing, and one stray value costs two planes however far away it lies.
+//! A term is split by adding two constants to it, each of which rounds it to a limb's last place (Rump's error-free
+//! extraction). Each term also moves one unit from the high limb to the low one. So the low limb counts the terms:
+//! it is zero exactly while its slot is untouched, and it shows when the slot must carry.
+//!
+//! Invariant: a sum is below 2^102 units after a carry, and below 2^103 always. So it is exactly two doubles.
 
-use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Rounding, Wide, digits_of};
-use crate::combine::table::NoMemory;
-use crate::combine::touched::mark;
-use crate::combine::writes::Writes;
+use super::wide::round_to_f32;
+use crate::combine::element::SIGN;
 use coscatter_base::Type;
-use coscatter_os::cpu::prefetch;
-use coscatter_os::memory::Mapping;
-use std::ops::Range;
 
-pub(super) const BATCH: usize = 64;
+/// The high limb, and the low one.
+pub type Limbs = [i64; 2];
 
-/// The start of a plane that does not exist. It lies beyond any memory, so a bounds check finds it.
-const ABSENT: usize = usize::MAX / 2;
+const LOW_BITS: i32 = 44;
+const LOW_MASK: i64 = (1 << LOW_BITS) - 1;
+/// A term must be below so many bits of units. Doubles of 31 binades then always fit.
+const TERM_BITS: i32 = 84;
+/// A low limb is full from this bit on. A term adds at least 2^43 to it, so until then it has had under 2^17.
+const FULL_BIT: i32 = 60;
+/// How many more terms a full slot can take before it carries.
+pub const MOST_UNCHECKED_TERMS: usize = 1 << 16;
+const CARRIED_BITS: i32 = 102;
+const _: () = assert!(TERM_BITS + (FULL_BIT - (LOW_BITS - 1)) + 1 == CARRIED_BITS);
 
-pub(super) struct Limbs {
-    slots: usize,
-    most_planes: usize,
-    /// Address space for `most_planes`, once any is needed. Only `resident_planes` have ever been written.
-    memory: Mapping<i64>,
-    resident_planes: usize,
-    planes: usize,
-    /// Where each digit's plane starts in `memory`.
-    starts: [usize; DIGITS + 2],
-    /// From the lowest digit that has a plane to the highest.
-    places: Range<usize>,
+/// The term zero, which only marks its slot as touched.
+pub const ZERO_TERM: Limbs = [-1, 1 << LOW_BITS];
+
+/// What a table's unit is worth. It is private to the table, and a bad one costs only time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Scale {
+    /// Adding one of these to a term leaves that limb's digits in the low bits of the sum.
+    pub(super) high: f64,
+    pub(super) low: f64,
+    /// Terms must be smaller.
+    pub(super) limit: f64,
 }
 
-impl Limbs {
-    pub fn new(slots: usize, most_planes: usize) -> Limbs {
-        let (memory, most_planes) = (Mapping::default(), most_planes.min(DIGITS));
-        Limbs { slots, most_planes, memory, resident_planes: 0, planes: 0, starts: [ABSENT; _], places: 0..0 }
-    }
+impl Scale {
+    /// For terms of about one.
+    pub const UNIT: Scale = Scale::below(1023 + 8);
 
-    pub fn bytes(&self) -> usize {
-        self.resident_planes * self.slots * size_of::<i64>()
-    }
-
-    /// Gets ready for terms. Says no if there may not be more planes than a pair has doubles.
-    pub fn open(&mut self) -> Result<bool, NoMemory> {
-        let len = self.most_planes * self.slots;
-        if self.most_planes > 2 && self.memory.is_empty() {
-            self.memory = Mapping::zeroed(len).ok_or(NoMemory(len * size_of::<i64>()))?;
+    /// For terms whose exponent's field is less than `top`.
+    const fn below(top: i32) -> Scale {
+        const fn power(field: i32) -> f64 {
+            f64::from_bits((field as u64) << 52)
         }
-        Ok(!self.memory.is_empty())
+        let low = top - TERM_BITS + 52;
+        Scale { high: 1.5 * power(low + LOW_BITS), low: 1.5 * power(low), limit: power(top) }
     }
 
-    /// Frees the planes for other digits. All slots must be zero.
-    pub fn close(&mut self) {
-        (self.planes, self.starts, self.places) = (0, [ABSENT; _], 0..0);
-    }
-
-    /// Adds and marks up to [`BATCH`] writes. Returns a bit for each that it left for [`add`](Self::add).
+    /// One that suits the first few of some words, unless none is finite and other than zero.
     ///
-    /// The planes outgrow the second-level cache, so all places are found and fetched before any is added to.
+    /// It leaves room for terms that are sums of many such, but does not follow one outlier.
+    pub fn of(words: impl Iterator<Item = u64>) -> Option<Scale> {
+        let (mut sample, mut count) = ([0; 15], 0);
+        let fields = words.filter(|word| word << 1 != 0).map(|word| (word >> 52) as i32 & 0x7ff);
+        for (place, field) in sample.iter_mut().zip(fields.filter(|&field| field != 0x7ff)) {
+            (*place, count) = (field, count + 1);
+        }
+        sample[..count].sort_unstable();
+        let top = (sample[..count].last()? + 8).min(sample[count / 2] + 16);
+        // The unit is no less than the least double, and the greatest constant of `parts` is finite.
+        Some(Scale::below(top.clamp(TERM_BITS - 51, 2046 + TERM_BITS - 104)))
+    }
+
+    /// What a term adds to its slot, and whether that is right. It is not for a term that is too large, has digits below the unit, or is no number.
     #[inline(always)]
-    pub fn add_batch(&mut self, writes: impl Writes, touched: &mut [u64]) -> u64 {
-        let (count, mask, memory) = (writes.len().min(BATCH), self.slots - 1, &mut self.memory[..]);
-        let (mut words, mut slots, mut places, mut digits) =
-            ([0; BATCH], [0; BATCH], [0; BATCH], [[0; BATCH]; 2]);
-        for at in 0..count {
-            (slots[at], words[at]) = (writes.get(at).0 & mask, writes.get(at).1);
-        }
-        for at in 0..BATCH {
-            (places[at], [digits[0][at], digits[1][at]]) = digits_of(words[at]);
-            places[at] = if f64::from_bits(words[at]).is_finite() { places[at] } else { DIGITS };
-        }
-        let mut indices = [[0; 2]; BATCH];
-        for at in 0..count {
-            indices[at] = [self.starts[places[at]] + slots[at], self.starts[places[at] + 1] + slots[at]];
-            indices[at].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
-            mark(touched, slots[at]);
-        }
-        let mut left = 0;
-        for (at, &[lower, upper]) in indices[..count].iter().enumerate() {
-            if let (Some(a), Some(b)) = (memory.get(lower), memory.get(upper))
-                && let (Some(a), Some(b)) = (a.checked_add(digits[0][at]), b.checked_add(digits[1][at]))
-            {
-                (memory[lower], memory[upper]) = (a, b);
-            } else {
-                left |= 1 << at;
-            }
-        }
-        left
+    pub fn split(self, term: f64) -> (Limbs, bool) {
+        let upper = term + self.high;
+        let rest = term - (upper - self.high);
+        let lower = rest + self.low;
+        let [high, low] = self.offsets();
+        let limbs = [(upper.to_bits() as i64).wrapping_sub(high), (lower.to_bits() as i64).wrapping_sub(low)];
+        (limbs, (lower - self.low == rest) & (term.abs() < self.limit))
     }
 
-    /// Adds a term that is not special, unless it needs a plane too many. Says whether it did.
-    pub fn add(&mut self, slot: usize, word: u64) -> bool {
-        let (place, digits) = digits_of(word);
-        let needed =
-            [(place, digits[0]), (place + 1, digits[1])].into_iter().filter(|&(_, digit)| digit != 0);
-        let fits = needed.clone().all(|(place, digit)| self.make_room(slot, place, digit));
-        if fits {
-            needed.for_each(|(place, digit)| self.memory[self.starts[place] + slot] += digit);
-        }
-        fits
-    }
-
-    /// Sees to it that `digit` can be added at `place`, by a new plane or by a carry. The sum stays the same.
-    fn make_room(&mut self, slot: usize, place: usize, digit: i64) -> bool {
-        if self.starts[place] == ABSENT {
-            if self.planes == self.most_planes || place == DIGITS {
-                return false;
-            }
-            let others = if self.planes == 0 { place..place } else { self.places.clone() };
-            self.places = others.start.min(place)..others.end.max(place + 1);
-            self.starts[place] = self.planes * self.slots;
-            self.planes += 1;
-            self.resident_planes = self.resident_planes.max(self.planes);
-        }
-        let at = self.starts[place] + slot;
-        if self.memory[at].checked_add(digit).is_none() {
-            let carry = self.memory[at] >> DIGIT_BITS;
-            if !self.make_room(slot, place + 1, carry) {
-                return false;
-            }
-            self.memory[self.starts[place + 1] + slot] += carry;
-            self.memory[at] &= DIGIT_MASK;
-        }
-        true
-    }
-
-    /// Adds a slot's sum to `wide`.
+    /// What is taken from the bits of the two sums in [`split`](Self::split).
     #[inline(always)]
-    pub fn gather(&self, slot: usize, wide: &mut Wide) {
-        if self.planes > 0 {
-            let digit = |start: &usize| self.memory.get(start + slot).copied().unwrap_or(0);
-            wide.add_digits(self.places.clone(), self.starts[self.places.clone()].iter().map(digit));
-        }
+    pub(super) fn offsets(self) -> [i64; 2] {
+        [self.high.to_bits() as i64 - ZERO_TERM[0], self.low.to_bits() as i64 - ZERO_TERM[1]]
     }
 
-    /// Clears the `nth` 64 slots, and returns the words of their sums, rounded once.
+    /// Two doubles that add up to the sum: its digits from the 52nd up, and those below.
     #[inline(always)]
-    pub fn take_rounded(&mut self, nth: usize, ty: Type) -> [u64; 64] {
-        let mut rounding = Rounding::<64>::from(self.places.start);
-        for start in &self.starts[self.places.clone()] {
-            let digits = self.memory.get_mut(start + 64 * nth..).and_then(<[i64]>::first_chunk_mut);
-            rounding.push(&digits.map_or([0; 64], |digits| std::mem::replace(digits, [0; 64])));
-        }
-        rounding.words(ty)
+    pub(super) fn parts(self, [high, low]: Limbs) -> [f64; 2] {
+        const SHIFT: i32 = 52 - LOW_BITS;
+        // Biased, since AVX2 has no signed shift of 64 bits.
+        let high = (high + (low as u64 >> LOW_BITS) as i64 + (1 << (51 + SHIFT))) as u64;
+        let below = (high & ((1 << SHIFT) - 1)) << LOW_BITS | (low & LOW_MASK) as u64;
+        let (unit, raise) = (self.low.to_bits() & 0x7ff << 52, 52 << 52);
+        let above =
+            f64::from_bits((unit + raise) | high >> SHIFT) - f64::from_bits(self.low.to_bits() + raise);
+        [above, f64::from_bits(unit | below) - f64::from_bits(unit)]
     }
 
+    /// The nearest double to the sum, and exactly what that lacks (Dekker's FastTwoSum).
     #[inline(always)]
-    pub fn clear(&mut self, slot: usize) {
-        (0..self.planes).for_each(|plane| self.memory[plane * self.slots + slot] = 0);
+    pub(super) fn nearest(self, limbs: Limbs) -> (f64, f64) {
+        let [above, below] = self.parts(limbs);
+        let sum = above + below;
+        (sum, below - (sum - above))
     }
+
+    /// The word of the sum, rounded once to the nearest value of `ty`.
+    #[inline(always)]
+    pub(super) fn round(self, limbs: Limbs, ty: Type) -> u64 {
+        let (sum, lost) = self.nearest(limbs);
+        if ty != Type::F32 {
+            return sum.to_bits();
+        }
+        let overshot = (lost != 0.0) & ((sum.to_bits() ^ lost.to_bits()) & SIGN != 0);
+        round_to_f32(sum.to_bits() - u64::from(overshot), lost != 0.0)
+    }
+}
+
+/// Adds a split term, and returns the low limb.
+#[inline(always)]
+pub fn add(sum: &mut Limbs, term: Limbs) -> i64 {
+    *sum = [sum[0] + term[0], sum[1] + term[1]];
+    sum[1]
+}
+
+/// Whether a slot must carry, by its low limb. Given the `|` of several, whether any must.
+#[inline(always)]
+pub fn is_full(low: i64) -> bool {
+    low >> FULL_BIT != 0
+}
+
+/// Makes room in a touched slot for more terms, unless its sum is too large for that. Says whether it is.
+pub(super) fn carry([high, low]: &mut Limbs) -> bool {
+    let up = (*low - 1) >> LOW_BITS;
+    (*high, *low) = (*high + up, *low - (up << LOW_BITS));
+    (high.abs() + 1) >> (CARRIED_BITS - LOW_BITS) != 0
+}
+
+/// A bit for each slot that is touched.
+#[inline(always)]
+pub(super) fn touched(sums: &[Limbs; 64]) -> u64 {
+    let mut bits = 0;
+    for (at, &[_, low]) in sums.iter().enumerate() {
+        bits |= u64::from(low != 0) << at;
+    }
+    bits
 }

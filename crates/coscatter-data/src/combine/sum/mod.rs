@@ -1,75 +1,70 @@
 //! Exact float sums. journal/exact-sums.md says why they are kept this way.
 //!
-//! Invariant: a slot's sum is exactly its pair, plus its limbs, plus its terms in the list.
-//! A tile passes through up to three stages as writes come, and returns to the first when it is emptied.
+//! A slot is two integer `limbs`, under a scale that the table takes from its first terms. The few terms that do not fit
+//! are listed. If many do not, the table turns into `planes` of digits, in the same memory and more, until it is emptied.
+//!
+//! Invariant: a slot's sum is exactly its limbs or digits, plus its terms in the list, plus its infinities.
 
 mod combiner;
-mod kernel;
-mod limbs;
+pub(super) mod limbs;
 mod output;
-mod pair;
+mod planes;
 mod wide;
 #[cfg(target_arch = "x86_64")]
-mod x86;
+pub(super) mod x86;
 
 pub use combiner::Combiner;
 
 use super::element::Element;
-use super::run::{Entry, Run};
-use super::table::{Dense, NoMemory, Table, table, zeroed};
+use super::run::Run;
+use super::table::{Dense, NoMemory, Table, zeroed};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
 use coscatter_base::Type;
 use coscatter_os::Allowance;
-
-use coscatter_os::cpu::at_full_speed;
-use coscatter_os::memory::Buffer;
-use limbs::Limbs;
-use pair::Pair;
+use coscatter_os::cpu::{Simd, at_full_speed};
+use limbs::{Limbs, Scale, ZERO_TERM};
+use planes::Planes;
 use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
 
-/// The list has room for an entry for so many slots. With more writes than that, a scan of all pairs is cheap.
-const SLOTS_A_LISTED_ENTRY: usize = 4;
-/// A leftover for so many slots sends the tile to limbs. Until then, sorting the leftovers is cheaper.
-const SLOTS_A_LEFTOVER: usize = 32;
-/// A pair, its shares of the list and the ranks, and a bit to mark the slot, rounded up.
-const BASE_SLOT_BYTES: usize = 20;
-const _: () = assert!(
-    size_of::<Pair>() + (size_of::<Entry>() + size_of::<u16>()).div_ceil(SLOTS_A_LISTED_ENTRY)
-        < BASE_SLOT_BYTES
-);
+/// Until there is a write for so many slots, each is marked in the bitmap. With more, a scan of all limbs is cheaper.
+const SLOTS_A_MARKED_WRITE: usize = 8;
+/// The list has room for a term for so many slots.
+const SLOTS_A_LISTED_TERM: usize = 4;
+/// Once one term in so many is listed, and one for so many slots, planes are cheaper than sorting the list.
+const WIDENING_RATIO: usize = 32;
+/// A slot's share of the list, and its bits in three bitmaps, rounded up.
+const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
     // The span may start anywhere in a digit, and one more digit takes the carries.
     let planes = (span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1;
-    BASE_SLOT_BYTES + planes.min(DIGITS) * size_of::<i64>()
+    BASE_SLOT_BYTES + planes.min(DIGITS).next_multiple_of(2) * size_of::<i64>()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    /// Few writes. All are in the list, with their slots not yet masked.
-    Listed,
-    /// Those few are on their way out. The pairs that are left lie side by side
-    /// in `first..end`, where they stay in the cache. The list names pairs, not slots.
-    Ranked { first: usize, end: usize },
-    /// Each slot has its own pair, and the list has the leftovers. `touched` is complete only if `marked`.
-    Pairs { marked: bool },
-    /// The terms were too far apart for pairs, which now hold only infinities and NaNs. `touched` is complete.
-    Limbs,
+/// A finite term that is in neither limbs nor planes.
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Listed {
+    slot: u32,
+    word: u64,
 }
 
 /// The table of `f32` and `f64` sums.
 pub(super) struct ExactSum {
     ty: Type,
-    stage: Stage,
-    pairs: Buffer<Pair>,
-    limbs: Limbs,
-    list: Vec<Entry>,
+    /// None until a term needs one.
+    scale: Option<Scale>,
+    /// While they are closed, their memory holds the limbs.
+    planes: Planes,
+    list: Vec<Listed>,
+    /// How many writes it has had, at least.
+    writes: usize,
     touched: Touched,
-    /// For each word of `touched`, the ones in the words before it.
-    ranks: Vec<u16>,
-    /// The slot of each pair, while they are ranked.
-    ranked_slots: Vec<u16>,
+    /// Whether `touched` is complete. With planes it always is.
+    is_marked: bool,
+    /// For each 64 slots, those that have had +∞ and those that have had -∞. A NaN is both. Empty until one comes.
+    infinities: Vec<[u64; 2]>,
     /// Scratch, for one slot at a time.
     wide: Wide,
 }
@@ -77,226 +72,190 @@ pub(super) struct ExactSum {
 impl ExactSum {
     pub fn new(ty: Type, slots: usize, most_slot_bytes: usize) -> Result<ExactSum, NoMemory> {
         let mut list = Vec::new();
-        reserve(&mut list, slots / SLOTS_A_LISTED_ENTRY)?;
+        reserve(&mut list, slots / SLOTS_A_LISTED_TERM)?;
         Ok(ExactSum {
             ty,
-            stage: Stage::Listed,
-            pairs: table(slots)?,
-            limbs: Limbs::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>()),
+            scale: None,
+            planes: Planes::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>())?,
             list,
+            writes: 0,
             touched: Touched::new(slots)?,
-            ranks: zeroed(slots / 64)?,
-            ranked_slots: zeroed(slots / SLOTS_A_LISTED_ENTRY)?,
+            is_marked: true,
+            infinities: Vec::new(),
             wide: Wide::ZERO,
         })
     }
 
-    /// From `Listed` to `Ranked`: a counting sort, in which a slot's place is the number of touched slots below it.
-    fn rank(&mut self) {
-        let (pairs, list, touched) = (&mut self.pairs[..], &mut self.list[..], self.touched.words());
-        let (ranks, slots) = (&mut self.ranks[..touched.len()], &mut self.ranked_slots[..]);
-        let (end, leftovers) = at_full_speed(
-            #[inline(always)]
-            move || {
-                let (mask, mut count, mut leftovers) = (slot_mask(pairs), 0, 0);
-                let is_finite = |word: u64| f64::from_bits(word).is_finite();
-                // A bit for each write that is not a slot's first, or not finite. A branch on that would wait for the pair.
-                let mut later = [0u64; (1 << 16) / SLOTS_A_LISTED_ENTRY / 64];
-                for (entries, later) in list.chunks(64).zip(&mut later) {
-                    (0..64).step_by(6).for_each(|at| entries.fetch(2 * 64 + at));
-                    let bits = entries.iter().fold(0, |bits, &Entry { slot, word }| {
-                        let slot = usize::from(slot) & mask;
-                        let is_later = (touched[slot / 64] >> (slot % 64) & 1 == 1) | !is_finite(word);
-                        mark(touched, slot);
-                        bits << 1 | u64::from(is_later)
-                    });
-                    *later = bits.reverse_bits() >> (64 - entries.len());
-                }
-                // Only the words that have ones, since most of a thin tile's have none.
-                for (words, ranks) in touched.chunks(64).zip(ranks.chunks_mut(64)) {
-                    let filled =
-                        (0..).zip(words).fold(0, |bits, (at, &word)| bits | u64::from(word != 0) << at);
-                    for at in ones(filled) {
-                        (ranks[at], count) = (count as u16, count + words[at].count_ones() as usize);
-                    }
-                }
-                let rank = |slot: usize| {
-                    let below = touched[slot / 64] & ((1 << (slot % 64)) - 1);
-                    usize::from(ranks[slot / 64]) + below.count_ones() as usize
-                };
-                // In the opposite order, so that each pair is left with its first term. A sum starts at +0.
-                for &Entry { slot, word } in list.iter().rev() {
-                    let (slot, term) = (usize::from(slot) & mask, if is_finite(word) { word } else { 0 });
-                    let rank = rank(slot);
-                    (slots[rank], pairs[rank]) =
-                        (slot as u16, Pair::of((f64::from_bits(term) + 0.0).to_bits()));
-                }
-                for (nth, &later) in later[..list.len().div_ceil(64)].iter().enumerate() {
-                    for at in ones(later).map(|bit| 64 * nth + bit) {
-                        let rank = rank(usize::from(list[at].slot) & mask);
-                        if let Some(word) = pairs[rank].add(list[at].word) {
-                            list[leftovers] = Entry { slot: rank as u16, word };
-                            leftovers += 1;
-                        }
-                    }
-                }
-                touched.fill(0);
-                (count, leftovers)
-            },
-        );
-        self.list.truncate(leftovers);
-        self.stage = Stage::Ranked { first: 0, end };
+    /// See [`Accumulator::limbs`](super::Accumulator::limbs).
+    pub fn limbs(&mut self, scale: Scale) -> Option<&mut [Limbs]> {
+        (!self.planes.is_open() && *self.scale.get_or_insert(scale) == scale).then(|| {
+            self.is_marked = false;
+            self.planes.limbs()
+        })
     }
 
-    /// From `Listed` or `Ranked` to `Pairs`.
-    fn spread(&mut self) {
-        match self.stage {
-            Stage::Listed => {
-                // The leftovers take the place of writes that have been read.
-                let (mut batch, mut leftovers) = ([Entry::default(); 256], 0);
-                for start in (0..self.list.len()).step_by(batch.len()) {
-                    let count = batch.len().min(self.list.len() - start);
-                    batch[..count].copy_from_slice(&self.list[start..start + count]);
-                    kernel::add_all(&mut self.pairs, &batch[..count], &mut |leftover| {
-                        self.list[leftovers] = leftover;
-                        leftovers += 1;
-                    });
-                }
-                self.list.truncate(leftovers);
-            }
-            Stage::Ranked { first, end } => {
-                // From the top down, since a pair's slot is never below its rank.
-                (first..end).rev().for_each(|rank| self.pairs.swap(rank, self.ranked_slots[rank].into()));
-                self.list
-                    .iter_mut()
-                    .for_each(|entry| entry.slot = self.ranked_slots[usize::from(entry.slot)]);
-            }
-            Stage::Pairs { .. } | Stage::Limbs => return,
+    /// Makes room in a slot whose limbs are full. A sum that has outgrown them is set aside.
+    pub fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
+        if self.planes.is_open() {
+            return Ok(());
         }
-        self.stage = Stage::Pairs { marked: false };
-    }
-
-    /// From `Pairs` to `Limbs`.
-    fn widen(&mut self) -> Result<(), NoMemory> {
-        self.mark_pairs();
-        self.stage = Stage::Limbs;
-        self.list.retain(|entry| !self.limbs.add(entry.slot.into(), entry.word));
-        let mut parts = [Entry::default(); 2 * 64];
-        for at in 0..self.pairs.len() / 64 {
-            let mut count = 0;
-            for slot in ones(self.touched.words()[at]).map(|bit| 64 * at + bit) {
-                if self.pairs[slot].high.is_finite() {
-                    let Pair { high, minus_low } = std::mem::take(&mut self.pairs[slot]);
-                    // Whether a part is zero is a coin toss, so write it anyway and count it or not.
-                    for part in [high, -minus_low] {
-                        parts[count] = Entry { slot: slot as u16, word: part.to_bits() };
-                        count += usize::from(part != 0.0);
-                    }
-                }
+        let (scale, sum) = (self.scale(), &mut self.planes.limbs()[slot]);
+        if limbs::is_full(sum[1]) && limbs::carry(sum) {
+            for part in scale.parts(std::mem::replace(sum, ZERO_TERM)) {
+                self.set_aside(slot, part.to_bits())?;
             }
-            self.add_wide(&parts[..count])?;
         }
         Ok(())
     }
 
-    fn add_wide(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
-        let (pairs, limbs, list, touched) =
-            (&mut self.pairs[..], &mut self.limbs, &mut self.list, self.touched.words());
+    /// Zeros are alike under any scale.
+    fn scale(&self) -> Scale {
+        self.scale.unwrap_or(Scale::UNIT)
+    }
+
+    /// Adds at least one write to the limbs, and stops after the first that does not fit them. Returns how many it added.
+    fn add_to_limbs(&mut self, writes: impl Writes) -> Result<usize, NoMemory> {
+        let (scale, sums) = (self.scale(), self.planes.limbs());
+        let (mask, writes) =
+            (slot_mask(sums), writes.split_at(writes.len().min(limbs::MOST_UNCHECKED_TERMS)).0);
+        let touched = &mut self.touched.words()[..=mask / 64];
+        let (mut count, mut lows) = match Simd::current() {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: the processor has the current set, and both include AVX2.
+            Simd::Avx2 | Simd::Avx512 => unsafe {
+                match self.is_marked {
+                    true => x86::add_fours(sums, scale, writes, |slot| mark(touched, slot)),
+                    false => x86::add_fours(sums, scale, writes, drop),
+                }
+            },
+            _ => (0, 0),
+        };
+        let mut misfit = None;
+        while count < writes.len() && misfit.is_none() {
+            let (slot, word) = writes.get(count);
+            let (term, fits) = scale.split(f64::from_bits(word));
+            lows |= limbs::add(&mut sums[slot & mask], if fits { term } else { ZERO_TERM });
+            mark(touched, slot & mask);
+            (count, misfit) = (count + 1, (!fits).then_some((slot & mask, word)));
+        }
+        if limbs::is_full(lows) {
+            (0..count).try_for_each(|at| self.carry(writes.get(at).0 & mask))?;
+        }
+        misfit.map_or(Ok(()), |(slot, word)| self.set_aside(slot, word)).map(|()| count)
+    }
+
+    /// Adds all the writes to the planes, and returns how many they are.
+    fn add_to_planes(&mut self, writes: impl Writes) -> Result<usize, NoMemory> {
         at_full_speed(
             #[inline(always)]
-            move || {
-                let mask = slot_mask(pairs);
-                writes.fetch_start();
-                while writes.len() > 0 {
-                    let (batch, later) = writes.split_at(writes.len().min(limbs::BATCH));
-                    (0..limbs::BATCH).step_by(6).for_each(|at| later.fetch(2 * limbs::BATCH + at));
-                    for (slot, word) in ones(limbs.add_batch(batch, touched)).map(|at| batch.get(at)) {
-                        if is_special(word) {
-                            pairs[slot & mask].add(word);
-                        } else {
-                            add_to_limbs(limbs, list, slot & mask, word)?;
-                        }
-                        mark(touched, slot & mask);
+            || {
+                let mut rest = writes;
+                while rest.len() > 0 {
+                    let (batch, later) = rest.split_at(rest.len().min(planes::BATCH));
+                    (0..planes::BATCH).step_by(6).for_each(|at| later.fetch(2 * planes::BATCH + at));
+                    for (slot, word) in
+                        ones(self.planes.add_batch(batch, self.touched.words())).map(|at| batch.get(at))
+                    {
+                        self.set_aside(slot & (self.planes.slots() - 1), word)?;
                     }
-                    writes = later;
+                    rest = later;
                 }
-                Ok(())
+                Ok(writes.len())
             },
         )
     }
 
-    /// Completes `touched`, in the stage `Pairs`.
-    fn mark_pairs(&mut self) {
-        if self.stage == (Stage::Pairs { marked: false }) {
-            let all = self.pairs.as_chunks().0.iter().zip(self.touched.words());
+    /// Adds any term, the slow way.
+    fn set_aside(&mut self, slot: usize, word: u64) -> Result<(), NoMemory> {
+        let slots = self.planes.slots();
+        mark(self.touched.words(), slot);
+        if is_special(word) {
+            if self.infinities.is_empty() {
+                self.infinities = zeroed(slots / 64)?;
+            }
+            let (term, [positive, negative]) = (f64::from_bits(word), &mut self.infinities[slot / 64]);
+            *positive |= u64::from(term != f64::NEG_INFINITY) << (slot % 64);
+            *negative |= u64::from(term != f64::INFINITY) << (slot % 64);
+            return Ok(());
+        }
+        // Planes are rounded 64 slots at a time, so a few writes are better listed, however wide.
+        let room = slots / SLOTS_A_LISTED_TERM;
+        let most = if self.writes <= room { room } else { room.min(self.writes.max(slots) / WIDENING_RATIO) };
+        if self.list.len() >= most && self.planes.can_open() {
+            self.widen()?;
+        }
+        if !self.planes.is_open() || !self.planes.add(slot, word) {
+            // It outgrows its room only if the table may not have the planes that it needs.
+            if self.list.len() == self.list.capacity() {
+                let more = self.list.len() / 2;
+                reserve(&mut self.list, more)?;
+            }
+            self.list.push(Listed { slot: slot as u32, word });
+        }
+        Ok(())
+    }
+
+    /// Turns the limbs into planes. A slot's first two digits lie where its limbs did.
+    #[cold]
+    fn widen(&mut self) -> Result<(), NoMemory> {
+        self.mark_all();
+        self.planes.open()?;
+        let (scale, mut slots, mut words) = (self.scale(), [0; 2 * 64], [0; 2 * 64]);
+        for nth in 0..self.planes.slots() / 64 {
+            let mut count = 0;
+            for slot in ones(self.touched.words()[nth]).map(|bit| 64 * nth + bit) {
+                let (sum, lost) = scale.nearest(std::mem::take(&mut self.planes.limbs()[slot]));
+                // Whether a part is zero is a coin toss, so write it anyway and count it or not.
+                for part in [sum, lost] {
+                    (slots[count], words[count]) = (slot as u32, part.to_bits());
+                    count += usize::from(part != 0.0);
+                }
+            }
+            self.add_to_planes((&slots[..count], &words[..count]))?;
+        }
+        self.list.retain(|term| !self.planes.add(term.slot as usize, term.word));
+        Ok(())
+    }
+
+    /// Completes `touched`.
+    fn mark_all(&mut self) {
+        if !std::mem::replace(&mut self.is_marked, true) {
+            let all = self.planes.limbs().as_chunks().0.iter().zip(self.touched.words());
             at_full_speed(
                 #[inline(always)]
                 || {
-                    for (pairs, touched) in all {
-                        *touched = pair::touched(pairs);
+                    for (sums, touched) in all {
+                        *touched = limbs::touched(sums);
                     }
                 },
             );
-            self.stage = Stage::Pairs { marked: true };
         }
     }
 
-    /// Highest first, so that the next to leave is the last.
-    fn sort_list(&mut self) {
-        self.list.sort_unstable_by_key(|entry| !entry.slot);
-    }
-
-    /// Returns to `Listed`, once every pair, limb and mark is zero.
+    /// Begins again, once every limb, digit and mark is zero.
     fn reset(&mut self) {
-        self.limbs.close();
+        self.planes.close();
         self.list.clear();
-        self.list.shrink_to(self.pairs.len() / SLOTS_A_LISTED_ENTRY);
-        self.stage = Stage::Listed;
+        self.list.shrink_to(self.planes.slots() / SLOTS_A_LISTED_TERM);
+        (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
     }
 }
 
-#[inline(always)]
-fn add_to_limbs(limbs: &mut Limbs, list: &mut Vec<Entry>, slot: usize, word: u64) -> Result<(), NoMemory> {
-    if !limbs.add(slot, word) {
-        make_room(list)?;
-        list.push(Entry { slot: slot as u16, word });
-    }
-    Ok(())
-}
-
-/// Grows a full list. That happens only when the limbs may have too few planes.
-fn make_room(list: &mut Vec<Entry>) -> Result<(), NoMemory> {
-    if list.len() == list.capacity() { reserve(list, list.len() / 2) } else { Ok(()) }
-}
-
-fn reserve(list: &mut Vec<Entry>, more: usize) -> Result<(), NoMemory> {
+fn reserve(list: &mut Vec<Listed>, more: usize) -> Result<(), NoMemory> {
     let reserved = Allowance::take_for(list, more).and_then(|()| list.try_reserve_exact(more).ok());
-    reserved.ok_or(NoMemory(more * size_of::<Entry>()))
+    reserved.ok_or(NoMemory(more * size_of::<Listed>()))
 }
 
 impl Table for ExactSum {
     fn add(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
-        let slots = self.pairs.len();
-        if self.stage == Stage::Listed && self.list.len() + writes.len() <= slots / SLOTS_A_LISTED_ENTRY {
-            writes.append_to(&mut self.list);
-            return Ok(());
-        }
+        writes.fetch_start();
+        self.writes = self.writes.saturating_add(writes.len());
+        self.is_marked &= self.planes.is_open() || self.writes <= self.planes.slots() / SLOTS_A_MARKED_WRITE;
+        self.scale = self.scale.or_else(|| Scale::of((0..writes.len()).map(|at| writes.get(at).1)));
         while writes.len() > 0 {
-            self.spread();
-            if self.stage != Stage::Limbs
-                && self.list.len() > slots / SLOTS_A_LEFTOVER
-                && self.limbs.open()?
-            {
-                self.widen()?;
-            }
-            if self.stage == Stage::Limbs {
-                return self.add_wide(writes);
-            }
-            // No more writes at a time than the list has room for leftovers.
-            make_room(&mut self.list)?;
-            let (now, later) = writes.split_at(writes.len().min(self.list.capacity() - self.list.len()));
-            kernel::add_all(&mut self.pairs, now, &mut |leftover| self.list.push(leftover));
-            (self.stage, writes) = (Stage::Pairs { marked: false }, later);
+            let count =
+                if self.planes.is_open() { self.add_to_planes(writes) } else { self.add_to_limbs(writes) };
+            writes = writes.split_at(count?).1;
         }
         Ok(())
     }
@@ -311,40 +270,19 @@ impl Table for ExactSum {
 
     #[inline(always)]
     fn finish_dense<T: Element>(&mut self, out: &mut Dense<T>) {
-        self.spread();
-        self.round_into_pairs();
-        for (nth, pairs) in self.pairs.as_chunks_mut().0.iter_mut().enumerate() {
-            out.set(
-                nth,
-                pair::touched(pairs),
-                pairs,
-                #[inline(always)]
-                |pair| pair.round(T::TYPE),
-            );
-            pairs.fill(Pair::default());
-        }
-        self.touched.words().fill(0);
-        self.reset();
+        self.finish_all(out);
     }
 
     fn clear(&mut self) {
-        match self.stage {
-            Stage::Listed => return self.reset(),
-            Stage::Ranked { first, end } => self.pairs[first..end].fill(Pair::default()),
-            Stage::Pairs { .. } | Stage::Limbs => self.pairs.fill(Pair::default()),
+        if self.writes > 0 || !self.is_marked {
+            self.planes.clear_all();
+            self.touched.words().fill(0);
         }
-        if self.stage == Stage::Limbs {
-            (0..self.pairs.len()).for_each(|slot| self.limbs.clear(slot));
-        }
-        self.touched.words().fill(0);
         self.reset();
     }
 
     fn bytes(&self) -> usize {
-        let tables = size_of_val(&self.pairs[..]) + size_of_val(&self.ranks[..]) + self.touched.bytes();
-        tables
-            + size_of_val(&self.ranked_slots[..])
-            + self.limbs.bytes()
-            + self.list.capacity() * size_of::<Entry>()
+        let bitmaps = self.touched.bytes() + size_of_val(&self.infinities[..]);
+        self.planes.bytes() + self.list.capacity() * size_of::<Listed>() + bitmaps
     }
 }

@@ -1,161 +1,122 @@
 //! How sums leave their table: drained as a main word and remainders, or rounded.
 //!
-//! Most are a plain pair, and leave in bulk. One with limbs or leftovers is first gathered in a `Wide`.
+//! Most are only limbs, and leave in bulk. One with listed terms is first gathered in a `Wide`.
 
-use super::pair::{Pair, two_sum};
-use super::{ExactSum, Stage};
-use crate::combine::element::Element;
+use super::limbs::{self, Limbs};
+use super::{ExactSum, Listed};
+use crate::combine::element::{Element, NAN_WORD};
 use crate::combine::run::Run;
+use crate::combine::table::Dense;
 use crate::combine::touched::ones;
 use coscatter_base::Type;
 use coscatter_os::cpu::at_full_speed;
 use std::mem::take;
-
-const BATCH: usize = 256;
+use std::ops::Range;
 
 impl ExactSum {
-    /// Replaces `slots` with the lowest touched ones, and says where the first one's pair is if the pairs are ranked.
-    fn take_slots(&mut self, limit: usize, slots: &mut Vec<u32>) -> Option<usize> {
-        if let Stage::Ranked { first, end } = self.stage {
-            slots.clear();
-            slots.extend(self.ranked_slots[first..end].iter().take(limit).map(|&slot| u32::from(slot)));
-            return Some(first);
-        }
-        self.mark_pairs();
-        self.touched.take(limit, slots);
-        None
-    }
-
     pub(super) fn drain_lowest(&mut self, max_entries: usize, run: &mut Run) -> bool {
-        if self.stage == Stage::Listed {
-            self.rank();
-        }
-        let first = self.take_slots(max_entries, &mut run.slots);
-        self.sort_list();
+        self.mark_all();
+        self.touched.take(max_entries, &mut run.slots);
+        // Highest first, so that the next to leave is the last.
+        self.list.sort_unstable_by_key(|term| !term.slot);
         at_full_speed(
             #[inline(always)]
             || {
                 while let Some(&slot) = run.slots.get(run.words.len()) {
-                    let done = run.words.len();
-                    let place = first.map_or(slot as usize, |first| first + done);
-                    if self.stage != Stage::Limbs {
-                        self.drain_pairs(first.map(|_| place), max_entries, run);
-                    }
-                    if run.words.len() == done && !self.drain_one(place, slot, max_entries, run) {
+                    let has_drained = !self.planes.is_open() && self.drain_limbs(max_entries, run);
+                    if !has_drained && !self.drain_one(slot, max_entries, run) {
                         break;
                     }
                 }
             },
         );
-        let empty = if let Stage::Ranked { first, end } = &mut self.stage {
-            *first += run.words.len();
-            first == end
-        } else {
-            self.touched.put_back(&run.slots[run.words.len()..]);
-            self.touched.is_empty()
-        };
+        self.touched.put_back(&run.slots[run.words.len()..]);
         run.slots.truncate(run.words.len());
-        if empty {
-            debug_assert!(self.list.is_empty(), "a leftover belongs to no touched slot");
+        let is_empty = self.touched.is_empty();
+        if is_empty {
+            debug_assert!(self.list.is_empty(), "a listed term belongs to no touched slot");
             self.reset();
         }
-        empty
+        is_empty
     }
 
-    /// Moves a batch of the run's next sums into it, up to the first that is not a plain pair.
+    /// Moves a batch of the run's next sums into it, up to the first that is more than its limbs. Says whether there were any.
     ///
     /// The main word of an `f32` sum is as short as an `f32`, or one long sum would lengthen its whole column.
     #[inline(always)]
-    fn drain_pairs(&mut self, ranked: Option<usize>, max_entries: usize, run: &mut Run) {
-        let short = self.ty == Type::F32;
+    fn drain_limbs(&mut self, max_entries: usize, run: &mut Run) -> bool {
         let room = (max_entries - run.words.len() - run.extra_words.len()) / 3;
-        let slots = &run.slots[run.words.len()..];
-        let slots = &slots[..slots.len().min(room).min(BATCH)];
-        let listed = self.list.last().map_or(usize::MAX, |entry| entry.slot.into());
-        let slots = &slots[..match ranked {
-            Some(first) => slots.len().min(listed - first),
-            None => slots.partition_point(|&slot| (slot as usize) < listed),
-        }];
-        let (table, mut gathered) = (&mut self.pairs[..], [Pair::default(); 64]);
-        for (nth, slots) in slots.chunks(64).enumerate() {
-            let pairs = match ranked {
-                Some(first) => &mut table[first + 64 * nth..][..slots.len()],
-                None => {
-                    gathered
-                        .iter_mut()
-                        .zip(slots)
-                        .for_each(|(pair, &slot)| *pair = take(&mut table[slot as usize]));
-                    &mut gathered[..slots.len()]
-                }
-            };
-            let (mut sums, mut losts, mut with_extras, mut finite) = ([0.0; 64], [0.0; 64], 0, true);
-            let main_mask =
-                if short { u64::MAX << (f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS) } else { u64::MAX };
-            for (at, ((pair, sum), lost)) in pairs.iter().zip(&mut sums).zip(&mut losts).enumerate() {
-                (*sum, *lost) = two_sum(pair.high, -pair.minus_low);
-                with_extras |= u64::from((*lost != 0.0) | (sum.to_bits() & !main_mask != 0)) << at;
-                finite &= !lost.is_nan();
-            }
-            let count =
-                if finite { slots.len() } else { losts.iter().take_while(|lost| !lost.is_nan()).count() };
-            pairs[..count].fill(Pair::default());
-            run.words.extend(sums[..count].iter().map(|sum| sum.to_bits() & main_mask));
-            let with_extras = with_extras & !u64::MAX.unbounded_shl(count as u32);
-            if short {
-                for at in ones(with_extras) {
-                    let cut = sums[at] - f64::from_bits(sums[at].to_bits() & main_mask);
-                    for extra in [cut, losts[at]].into_iter().filter(|&extra| extra != 0.0) {
-                        run.extra_slots.push(slots[at]);
-                        run.extra_words.push(extra.to_bits());
-                    }
-                }
-            } else {
-                let places = || {
-                    let mut rest = with_extras;
-                    (0..with_extras.count_ones())
-                        .map(move |_| (rest.trailing_zeros() as usize, rest &= rest - 1).0)
-                };
-                run.extra_slots.extend(places().map(|at| slots[at]));
-                run.extra_words.extend(places().map(|at| losts[at].to_bits()));
-            }
-            if !finite {
-                if ranked.is_none() {
-                    slots.iter().zip(gathered).for_each(|(&slot, pair)| table[slot as usize] = pair);
-                }
-                return;
-            }
+        let mut slots = &run.slots[run.words.len()..];
+        slots = &slots[..slots.len().min(room).min(64)];
+        let listed = self.list.last().map_or(u32::MAX, |term| term.slot);
+        if slots.last() >= Some(&listed) || !self.infinities.is_empty() {
+            let is_plain = |&&slot: &&u32| slot < listed && self.infinity(slot as usize).is_none();
+            slots = &slots[..slots.iter().take_while(is_plain).count()];
         }
+        if slots.is_empty() {
+            return false;
+        }
+        let (scale, table, mut gathered) = (self.scale(), self.planes.limbs(), [Limbs::default(); 64]);
+        gathered.iter_mut().zip(slots).for_each(|(limbs, &slot)| *limbs = take(&mut table[slot as usize]));
+        let cut_bits = if self.ty == Type::F32 { f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS } else { 0 };
+        let (main_mask, mut sums, mut losts, mut with_extras) =
+            (u64::MAX << cut_bits, [0.0; 64], [0.0; 64], 0);
+        for (at, ((&limbs, sum), lost)) in
+            gathered[..slots.len()].iter().zip(&mut sums).zip(&mut losts).enumerate()
+        {
+            (*sum, *lost) = scale.nearest(limbs);
+            with_extras |= u64::from((*lost != 0.0) | (sum.to_bits() & !main_mask != 0)) << at;
+        }
+        run.words.extend(sums[..slots.len()].iter().map(|sum| sum.to_bits() & main_mask));
+        if self.ty == Type::F32 {
+            for at in ones(with_extras) {
+                let cut = sums[at] - f64::from_bits(sums[at].to_bits() & main_mask);
+                for extra in [cut, losts[at]].into_iter().filter(|&extra| extra != 0.0) {
+                    run.extra_slots.push(slots[at]);
+                    run.extra_words.push(extra.to_bits());
+                }
+            }
+        } else {
+            let places = || {
+                let mut rest = with_extras;
+                (0..with_extras.count_ones())
+                    .map(move |_| (rest.trailing_zeros() as usize, rest &= rest - 1).0)
+            };
+            run.extra_slots.extend(places().map(|at| slots[at]));
+            run.extra_words.extend(places().map(|at| losts[at].to_bits()));
+        }
+        true
     }
 
     /// Moves any sum into the run, unless that would pass `max_entries`. Says whether it did.
     #[inline(always)]
-    fn drain_one(&mut self, place: usize, slot: u32, max_entries: usize, run: &mut Run) -> bool {
-        let (mains, extras) = (run.words.len(), run.extra_words.len());
+    fn drain_one(&mut self, slot: u32, max_entries: usize, run: &mut Run) -> bool {
+        let (mains, extras, place) = (run.words.len(), run.extra_words.len(), slot as usize);
         let mut give =
             |word| if run.words.len() == mains { run.words.push(word) } else { run.extra_words.push(word) };
-        let (Pair { high, minus_low }, others) = (self.pairs[place], self.list_before(place));
-        let (sum, lost) = two_sum(high, -minus_low);
-        if !high.is_finite() {
-            give(high.to_word());
-        } else if self.ty == Type::F64
-            && self.stage != Stage::Limbs
-            && others == self.list.len()
-            && !lost.is_nan()
-        {
-            // Rounding to nearest can leave one remainder where cutting toward zero would leave many.
+        let others = self.list.iter().rposition(|term| term.slot != slot).map_or(0, |last| last + 1);
+        if let Some(word) = self.infinity(place).or_else(|| self.lone_term(others..self.list.len())) {
+            give(word);
+        } else if self.ty == Type::F64 && !self.planes.is_open() && others == self.list.len() {
+            // As in bulk, so that a sum has the same words wherever its run is cut.
+            let (sum, lost) = self.scale().nearest(self.planes.limbs()[place]);
             give(sum.to_bits());
             (lost != 0.0).then(|| give(lost.to_bits()));
         } else {
-            self.gather(place, others);
+            self.gather(place, others..self.list.len());
             let main_bits = if self.ty == Type::F32 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
             self.wide.split(main_bits as usize, give);
         }
         let fits = run.words.len() + run.extra_words.len() <= max_entries;
         if fits {
             run.extra_slots.resize(run.extra_words.len(), slot);
-            self.pairs[place] = Pair::default();
-            self.limbs.clear(place);
+            self.planes.clear(place);
             self.list.truncate(others);
+            self.infinities
+                .get_mut(place / 64)
+                .into_iter()
+                .flatten()
+                .for_each(|bits| *bits &= !(1 << (place % 64)));
         } else {
             run.words.truncate(mains);
             run.extra_words.truncate(extras);
@@ -163,77 +124,130 @@ impl ExactSum {
         fits
     }
 
-    /// The length of the sorted list without the terms of `place`, which are its last if it has any.
+    /// The word of a slot that has had an infinity or a NaN. That is its sum, whatever its finite terms.
     #[inline(always)]
-    fn list_before(&self, place: usize) -> usize {
-        self.list.iter().rposition(|entry| usize::from(entry.slot) != place).map_or(0, |last| last + 1)
+    fn infinity(&self, slot: usize) -> Option<u64> {
+        match self.infinities.get(slot / 64)?.map(|bits| bits >> (slot % 64) & 1 == 1) {
+            [false, false] => None,
+            [true, false] => Some(f64::INFINITY.to_bits()),
+            [false, true] => Some(f64::NEG_INFINITY.to_bits()),
+            [true, true] => Some(NAN_WORD),
+        }
     }
 
-    /// Adds to `wide` the finite pair and the limbs at `place`, and the list from `others` on.
+    /// A slot's one `listed` term, if that is all of its sum and a value of its type.
     #[inline(always)]
-    fn gather(&mut self, place: usize, others: usize) {
-        self.wide.add(self.pairs[place].high.to_bits());
-        self.wide.add((-self.pairs[place].minus_low).to_bits());
-        self.limbs.gather(place, &mut self.wide);
-        self.list[others..].iter().for_each(|entry| self.wide.add(entry.word));
+    fn lone_term(&mut self, listed: Range<usize>) -> Option<u64> {
+        let [Listed { slot, word }] = self.list[listed] else { return None };
+        let is_value = if self.ty == Type::F32 {
+            f32::from_word(word).to_word()
+        } else {
+            f64::from_word(word).to_word()
+        } == word;
+        (is_value && !self.planes.is_open() && self.planes.limbs()[slot as usize] == limbs::ZERO_TERM)
+            .then_some(word)
     }
 
-    /// Replaces each sum that is more than a pair with a pair that rounds to the same.
-    pub(super) fn round_into_pairs(&mut self) {
-        self.sort_list();
-        while let Some(place) = self.list.last().map(|entry| usize::from(entry.slot)) {
-            let others = self.list_before(place);
-            if self.pairs[place].high.is_finite() {
-                self.gather(place, others);
-                self.pairs[place] = Pair::of(self.wide.round(self.ty));
+    /// Adds to `wide` a slot's limbs or digits, and its terms in the list.
+    #[inline(always)]
+    fn gather(&mut self, slot: usize, listed: Range<usize>) {
+        if self.planes.is_open() {
+            self.planes.gather(slot, &mut self.wide);
+        } else {
+            self.scale()
+                .parts(self.planes.limbs()[slot])
+                .iter()
+                .for_each(|part| self.wide.add(part.to_bits()));
+        }
+        self.list[listed].iter().for_each(|term| self.wide.add(term.word));
+    }
+
+    /// Replaces the listed terms of each slot with the final word of that slot.
+    fn round_listed(&mut self) {
+        self.list.sort_unstable_by_key(|term| term.slot);
+        let (mut first, mut count) = (0, 0);
+        while let Some(&Listed { slot, .. }) = self.list.get(first) {
+            let end = first + self.list[first..].iter().take_while(|term| term.slot == slot).count();
+            let word = self.lone_term(first..end).unwrap_or_else(|| {
+                self.gather(slot as usize, first..end);
+                self.wide.round(self.ty)
+            });
+            self.list[count] = Listed { slot, word };
+            (first, count) = (end, count + 1);
+        }
+        self.list.truncate(count);
+    }
+
+    /// After [`round_listed`](Self::round_listed) and the bulk, gives `set` the final words that the bulk has wrong, and empties the table.
+    fn correct(&mut self, mut set: impl FnMut(usize, u64)) {
+        self.list.iter().for_each(|term| set(term.slot as usize, term.word));
+        for (nth, [positive, negative]) in self.infinities.iter().enumerate() {
+            for slot in ones(positive | negative).map(|bit| 64 * nth + bit) {
+                self.infinity(slot).inspect(|&word| set(slot, word));
             }
-            self.limbs.clear(place);
-            self.list.truncate(others);
         }
-        if self.stage == Stage::Limbs {
-            let (ty, pairs, limbs, touched) =
-                (self.ty, &mut self.pairs[..], &mut self.limbs, self.touched.words());
-            at_full_speed(
-                #[inline(always)]
-                move || {
-                    for (nth, &word) in touched.iter().enumerate().filter(|&(_, &word)| word != 0) {
-                        let rounded = limbs.take_rounded(nth, ty);
-                        for at in ones(word) {
-                            if !pairs[64 * nth + at].is_touched() {
-                                pairs[64 * nth + at] = Pair::of(rounded[at]);
-                            }
-                        }
-                    }
-                },
-            );
-        }
+        self.reset();
     }
 
     pub(super) fn finish_touched(&mut self, run: &mut Run) {
-        if self.stage == Stage::Listed {
-            self.rank();
-        }
-        self.round_into_pairs();
-        let first = self.take_slots(usize::MAX, &mut run.slots);
-        let (ty, pairs) = (self.ty, &mut self.pairs[..]);
+        self.mark_all();
+        self.round_listed();
+        self.touched.take(usize::MAX, &mut run.slots);
         run.words.resize(run.slots.len(), 0);
+        let (ty, scale, planes) = (self.ty, self.scale(), &mut self.planes);
         let (slots, words) = (&run.slots[..], &mut run.words[..]);
         at_full_speed(
             #[inline(always)]
-            move || match first {
-                Some(first) => {
-                    let pairs = &mut pairs[first..][..words.len()];
-                    for (word, pair) in words.iter_mut().zip(&*pairs) {
-                        *word = pair.round(ty);
+            move || {
+                if planes.is_open() {
+                    let mut words = words.iter_mut();
+                    for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
+                        let rounded = planes.take_rounded(slots[0] as usize / 64, ty);
+                        slots
+                            .iter()
+                            .zip(&mut words)
+                            .for_each(|(&slot, word)| *word = rounded[slot as usize % 64]);
                     }
-                    pairs.fill(Pair::default());
+                    return;
                 }
-                None => words
-                    .iter_mut()
-                    .zip(slots)
-                    .for_each(|(word, &slot)| *word = take(&mut pairs[slot as usize]).round(ty)),
+                let (table, mut gathered) = (planes.limbs(), [Limbs::default(); 64]);
+                for (words, slots) in words.chunks_mut(64).zip(slots.chunks(64)) {
+                    for (limbs, &slot) in gathered.iter_mut().zip(slots) {
+                        *limbs = take(&mut table[slot as usize]);
+                    }
+                    for (word, &limbs) in words.iter_mut().zip(&gathered) {
+                        *word = scale.round(limbs, ty);
+                    }
+                }
             },
         );
-        self.reset();
+        self.correct(|slot, word| run.words[run.slots.partition_point(|&other| other < slot as u32)] = word);
+    }
+
+    #[inline(always)]
+    pub(super) fn finish_all<T: Element>(&mut self, out: &mut Dense<T>) {
+        self.round_listed();
+        let scale = self.scale();
+        if self.planes.is_open() {
+            for (nth, &touched) in self.touched.words().iter().enumerate() {
+                let words = if touched == 0 { [0; 64] } else { self.planes.take_rounded(nth, T::TYPE) };
+                out.set(nth, touched, &words, |word| word);
+            }
+        } else {
+            for (nth, sums) in self.planes.limbs().as_chunks_mut().0.iter_mut().enumerate() {
+                out.set(
+                    nth,
+                    limbs::touched(sums),
+                    sums,
+                    #[inline(always)]
+                    |limbs| scale.round(limbs, T::TYPE),
+                );
+                sums.fill(Limbs::default());
+            }
+        }
+        self.touched.words().fill(0);
+        self.correct(|slot, word| {
+            out.values.get_mut(slot).into_iter().for_each(|value| *value = T::from_word(word))
+        });
     }
 }

@@ -6,7 +6,6 @@
 //!
 //! Invariant: what has been taken sums, cell by cell, to exactly what has been given and what the window holds.
 
-use super::pair::two_sum;
 use crate::combine::element::SIGN;
 use crate::combine::filter::filter;
 use crate::combine::touched::ones;
@@ -14,6 +13,13 @@ use crate::combine::writes::slot_mask;
 use coscatter_os::Allowance;
 use coscatter_os::cpu::Simd;
 use std::ops::Range;
+
+#[inline(always)]
+fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let b_part = sum - a;
+    (sum, (a - (sum - b_part)) + (b - b_part))
+}
 
 /// The writes that are taken together.
 const GROUP: usize = 64;
