@@ -51,6 +51,9 @@ macro_rules! with_table {
     };
 }
 
+/// The most bytes that an accumulator holds for each slot, until it has had floats that lie far apart.
+pub const NEW_SLOT_BYTES: usize = sum::BASE_SLOT_BYTES + size_of::<Limbs>();
+
 /// The most bytes that an accumulator holds for each slot, at any moment, when the bits of all finite
 /// terms lie within `span_bits` binary places. Those of any doubles lie within 2,098.
 pub fn slot_bytes(op: Op, ty: Type, span_bits: u32) -> usize {

@@ -18,7 +18,7 @@ mod table;
 mod touched;
 mod writes;
 
-pub use accumulator::{Accumulator, slot_bytes};
+pub use accumulator::{Accumulator, NEW_SLOT_BYTES, slot_bytes};
 pub(crate) use block::REMEMBERED_ROUNDS;
 pub use block::{Block, BlockError, LocalCopy, Lookup, OpenRound, Recycler};
 pub use element::{Element, identity};

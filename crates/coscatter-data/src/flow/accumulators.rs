@@ -3,12 +3,13 @@
 //! How many are open at once is up to the scheduler, and their sizes are up to the plan. So after a round that has filled
 //! tables, the next *prefaults* what any such round may need.
 //!
-//! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to.
+//! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to before
+//! the next look. Few tables ever outgrow their limbs, so until one does, that is the growth of the two that are being added to.
 
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
 use super::context::{Context, QUANTUM};
 use super::error::ExchangeError;
-use crate::combine::{Accumulator, REMEMBERED_ROUNDS, Run};
+use crate::combine::{Accumulator, NEW_SLOT_BYTES, REMEMBERED_ROUNDS, Run};
 use crate::plan::FEWEST_SLOTS;
 use coscatter_base::{Bug, JobConfig, Op, Policy, Type};
 use coscatter_os::Allowance;
@@ -46,6 +47,8 @@ pub(crate) struct Accumulators {
     spare_bytes: usize,
     /// By [`Use`].
     used_slots: [usize; 2],
+    /// Whether a merger's table has been seen with planes in this round.
+    has_grown: bool,
     round: usize,
     /// Whether [`prefault`](Self::prefault) has work left.
     is_stocking: bool,
@@ -69,7 +72,7 @@ impl Accumulators {
         let room =
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        (self.round, self.used_slots) = (self.round + 1, [0; 2]);
+        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 2], false);
         self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(job_config.spare_bytes() as u64);
     }
 
@@ -151,11 +154,20 @@ impl Accumulators {
         let spare = spares.tables.pop().inspect(|table| self.spare_bytes -= table.bytes());
         self.shed(context);
         if let Some(table) = spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
+            self.notice_growth(context, &table);
             return Ok(table);
         }
         let table = new_table(context, (slots, usage, context.spec.op, context.spec.ty))?;
         debug_assert!(!is_too_wide(context, &table), "the budget has room for a new table");
         Ok(table)
+    }
+
+    /// Must follow each addition to one of a merger's tables.
+    pub fn notice_growth(&mut self, context: &Context, table: &Accumulator) {
+        if !self.has_grown && table.bytes() > table.slots() * NEW_SLOT_BYTES {
+            self.has_grown = true;
+            self.shed(context);
+        }
     }
 
     /// Moves the sums of a merger's table into another, if it is wider than the plan allows. `run` is scratch.
@@ -196,7 +208,11 @@ impl Accumulators {
     fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
         let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
-        let tables = combining * COMBINING_SLOT_BYTES as u64 + merging * slot_bytes;
+        let growing =
+            if self.has_grown { merging } else { merging.min(2 * context.routes.tiling.slots() as u64) };
+        let merging_bytes =
+            growing * slot_bytes + (merging - growing) * slot_bytes.min(NEW_SLOT_BYTES as u64);
+        let tables = combining * COMBINING_SLOT_BYTES as u64 + merging_bytes;
         let bytes =
             (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(context.band_slots() * listed);
         self.rooms.iter().any(|&room| bytes <= room)

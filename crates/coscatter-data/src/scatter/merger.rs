@@ -381,6 +381,7 @@ impl Merger {
             true => open.listed.extend_from_slice(entries),
             false => open.table(context, tools.accumulators)?.add(entries)?,
         }
+        open.table.iter().for_each(|table| tools.accumulators.notice_growth(context, table));
         let mut effort = entries.len() + listed_before.saturating_sub(open.listed.len());
         if self.held_bytes > context.real_room_bytes() && open.entries >= open.compact_at {
             effort += open.entries.min(bucket.width);

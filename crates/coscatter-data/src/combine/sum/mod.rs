@@ -34,7 +34,7 @@ const SLOTS_A_LISTED_TERM: usize = 4;
 /// Once one term in so many is listed, and one for so many slots, planes are cheaper than sorting the list.
 const WIDENING_RATIO: usize = 32;
 /// A slot's share of the list, and its bits in three bitmaps, rounded up.
-const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
+pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
     // The span may start anywhere in a digit, and one more digit takes the carries.
