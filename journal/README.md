@@ -64,6 +64,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
+| [callers-output](callers-output.md) | When is the array that a caller supplies for its block written? |
 | [reads](reads.md) | Why did a long `read` take several times as long as a request and reply in MPI? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [operations](operations.md) | How do minloc and complex sums fit entries of one word? |

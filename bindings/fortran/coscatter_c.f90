@@ -15,6 +15,8 @@ module coscatter_c
     integer(c_int64_t) :: tag = 0, first_index = 1
     type(c_ptr) :: fill = c_null_ptr
     real(c_double) :: deadline_s = 0
+    type(c_ptr) :: out = c_null_ptr
+    integer(c_size_t) :: out_count = 0
   end type
 
   type, bind(C) :: c_block

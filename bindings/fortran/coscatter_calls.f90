@@ -23,22 +23,56 @@ contains
     if (cells%is_lost .or. values%is_lost) complaint = LOST
   end function
 
-  integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result) result(status)
+  !> What is wrong with the array that is to take the block of a `view`. It is blank if only the library could tell.
+  function output_complaint(view, out) result(why)
+    type(c_view), intent(in) :: view
+    type(argument), intent(in) :: out
+    character(len(LOST)) :: why
+    why = ''
+    if (is_other_block(view, out)) why = 'out has not the shape of this rank''s part of the layout'
+    if (out%is_lost) why = LOST
+  end function
+
+  logical function is_other_block(view, values)
+    type(c_view), intent(in) :: view
+    type(argument), intent(in) :: values
+    ! A row of cells says nothing of the shape of the field that the caller has numbered so.
+    is_other_block = is_transposed(values, view%end(1) - view%start(1))
+    if (view%dimensions > 1) is_other_block = is_other_box(view, values)
+    is_other_block = (is_other_block .or. values%count == 0) .and. all(view%end > view%start)
+  end function
+
+  !> Packs the output, if there is one. The caller releases it.
+  type(c_options) function with_output(options, out) result(whole)
+    type(c_options), intent(in) :: options
+    type(argument), intent(inout), optional :: out
+    whole = options
+    if (.not. present(out)) return
+    call pack_row(out)
+    whole%out = out%row
+    whole%out_count = out%count
+  end function
+
+  integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result, out) result(status)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op
     type(argument), intent(inout) :: cells, values
     type(c_options), intent(in) :: options
     type(coscatter_result), intent(inout) :: result
+    type(argument), intent(inout), optional :: out
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
+    if (present(out) .and. why == '') why = output_complaint(view_of(layout, world%rank), out)
     if (why /= '') then
       status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
       return
     end if
     call pack_row(cells)
     call pack_row(values)
-    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), options, result%handle)
+    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), with_output(options, out), &
+                       result%handle)
+    if (present(out)) call release_row(out, OUTPUT)
     call release_row(cells, INPUT)
     call release_row(values, INPUT)
   end function
@@ -124,15 +158,10 @@ contains
     type(c_view) :: view
     logical :: misfits
     misfits = .false.
-    if (c_local_view(result%handle, view) == COSCATTER_OK) then
-      ! A row of cells says nothing of the shape of the field that the caller has numbered so.
-      misfits = is_transposed(values, view%end(1) - view%start(1))
-      if (view%dimensions > 1) misfits = is_other_box(view, values)
-    end if
+    if (c_local_view(result%handle, view) == COSCATTER_OK) misfits = is_other_block(view, values)
     call pack_row(values)
     ! The library makes an error of a count that is not its block's.
-    status = c_merge_into(result%handle, values%type, values%row, &
-                          merge(0_c_size_t, values%count, misfits .and. all(view%end > view%start)))
+    status = c_merge_into(result%handle, values%type, values%row, merge(0_c_size_t, values%count, misfits))
     call release_row(values, OUTPUT)
   end function
 
@@ -157,21 +186,25 @@ contains
     call release_row(cells, INPUT)
   end function
 
-  integer(c_int32_t) function pattern_scatter(pattern, op, values, options, result) result(status)
+  integer(c_int32_t) function pattern_scatter(pattern, op, values, options, result, out) result(status)
     type(coscatter_pattern), intent(in) :: pattern
     integer(c_int32_t), intent(in) :: op
     type(argument), intent(inout) :: values
     type(c_options), intent(in) :: options
     type(coscatter_result), intent(inout) :: result
-    if (pattern%is_lost .or. values%is_lost) then
-      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(LOST), options)
-      return
-    else if (is_transposed(values, pattern%cells, pattern%cuts)) then
-      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)
+    type(argument), intent(inout), optional :: out
+    character(:), allocatable :: why
+    why = ''
+    if (present(out)) why = output_complaint(pattern%view, out)
+    if (is_transposed(values, pattern%cells, pattern%cuts)) why = TRANSPOSED
+    if (pattern%is_lost .or. values%is_lost) why = LOST
+    if (why /= '') then
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(why), options)
       return
     end if
     call pack_row(values)
-    status = c_pattern_scatter(pattern%handle, op, row_of(values), options, result%handle)
+    status = c_pattern_scatter(pattern%handle, op, row_of(values), with_output(options, out), result%handle)
+    if (present(out)) call release_row(out, OUTPUT)
     call release_row(values, INPUT)
   end function
 

@@ -10,7 +10,7 @@
 #if IN_ROUNDS
 GENERIC(coscatter_scatter)
   subroutine SPECIFIC(coscatter_scatter)( &
-    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat)
+    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat, out)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -23,12 +23,16 @@ GENERIC(coscatter_scatter)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
+    VALUE_TYPE, intent(inout), optional, target :: out(..)
 #ifdef BODIES
     type(argument) :: indices, given
+    type(argument), allocatable :: mine
     integer(c_int32_t) :: status
+    if (present(out)) allocate (mine)
+    if (present(out)) call describe(out, storage_size(out, c_size_t)/8, VALUE_CODE, mine)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index), result)
+    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index), result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine
@@ -120,7 +124,7 @@ END_GENERIC
 #if NO_INDICES
 GENERIC(coscatter_pattern_scatter)
   subroutine SPECIFIC(coscatter_pattern_scatter)( &
-    pattern, op, values, result, tag, fill, deadline, stat)
+    pattern, op, values, result, tag, fill, deadline, stat, out)
     NAMES
     type(coscatter_pattern), intent(in) :: pattern
     integer(c_int32_t), intent(in) :: op
@@ -130,11 +134,15 @@ GENERIC(coscatter_pattern_scatter)
     VALUE_TYPE, intent(in), optional, target :: fill
     real(c_double), intent(in), optional :: deadline
     integer, intent(out), optional :: stat
+    VALUE_TYPE, intent(inout), optional, target :: out(..)
 #ifdef BODIES
     type(argument) :: given
+    type(argument), allocatable :: mine
     integer(c_int32_t) :: status
+    if (present(out)) allocate (mine)
+    if (present(out)) call describe(out, storage_size(out, c_size_t)/8, VALUE_CODE, mine)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline), result)
+    status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline), result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine

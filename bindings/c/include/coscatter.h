@@ -91,6 +91,12 @@ typedef struct coscatter_options {
     const void *fill;
     // Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
     double deadline_s;
+    // An array of the values' type that takes this rank's whole block of a scatter, laid out as by coscatter_local.
+    // It is written only by a call or a coscatter_wait that returns COSCATTER_OK, and may overlap the input.
+    // The result has values of its own, which later changes of the array leave alone. NULL: none.
+    void *out;
+    // The number of its items. Any but the block's fails the round as bad input.
+    size_t out_count;
 } coscatter_options;
 
 // How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.
@@ -338,6 +344,8 @@ typedef struct coscatter_world_info {
 // The first index varies fastest, as in PETSc's DMDA.
 #define COSCATTER_ORDER_FORTRAN 502
 
+
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -352,7 +360,7 @@ coscatter_status coscatter_last_failure(struct coscatter_failure *failure);
 // Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
 // `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
 // It must not overlap the other arrays, and after an error it may hold anything; but it is whole if a round in doubt
-// turns out to have committed. The fill of `options` is ignored.
+// turns out to have committed. The `fill` and `out` of `options` are ignored.
 // The round commits on all ranks or fails on all, and stores nothing. No other thread may use `values` meanwhile,
 // or change the other arrays.
 coscatter_status coscatter_gather(const struct coscatter_world *world,

@@ -14,7 +14,7 @@ use std::ffi::c_void;
 /// Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
 /// `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
 /// It must not overlap the other arrays, and after an error it may hold anything; but it is whole if a round in doubt
-/// turns out to have committed. The fill of `options` is ignored.
+/// turns out to have committed. The `fill` and `out` of `options` are ignored.
 /// The round commits on all ranks or fails on all, and stores nothing. No other thread may use `values` meanwhile,
 /// or change the other arrays.
 #[unsafe(no_mangle)]

@@ -6,6 +6,7 @@ use crate::codes::{OpCode, TypeCode, item_of, op_of, type_of};
 use crate::error::{Code, guard_in_callers_floats};
 use crate::layout::LayoutHandle;
 use crate::options::Options;
+use crate::output::Output;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
 use coscatter::{Chunk, Element, Item, Layout, Op, Type, World, with_default_floats, with_element};
@@ -93,6 +94,8 @@ fn scatter<T: Element>(
     items: usize,
     make: &dyn Fn(usize, usize, &mut ChunkHandle) -> c_int,
 ) -> Checked<coscatter::Result<Box<ResultHandle>>> {
+    // SAFETY: the output has the round's type, and outlives this call.
+    let output = unsafe { Output::of(&options, item, layout, world.rank()) }?;
     // SAFETY: the fill is one item of the round's type.
     let options = with_default_floats(|| unsafe { options.typed::<T>(item) })?;
     let callback = |range: std::ops::Range<usize>, chunk: &mut Chunk<i64, T>| {
@@ -102,6 +105,7 @@ fn scatter<T: Element>(
     };
     Ok(world
         .scatter_from_with(layout, op, items, callback, options)
+        .and_then(|it| output.take(it))
         .map(|it| ResultHandle::new(it).of_items(item)))
 }
 

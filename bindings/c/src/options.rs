@@ -17,6 +17,12 @@ pub struct Options {
     pub fill: *const c_void,
     /// Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
     pub deadline_s: f64,
+    /// An array of the values' type that takes this rank's whole block of a scatter, laid out as by coscatter_local.
+    /// It is written only by a call or a coscatter_wait that returns COSCATTER_OK, and may overlap the input.
+    /// The result has values of its own, which later changes of the array leave alone. NULL: none.
+    pub out: *mut c_void,
+    /// The number of its items. Any but the block's fails the round as bad input.
+    pub out_count: usize,
 }
 
 impl Options {

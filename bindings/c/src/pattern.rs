@@ -7,6 +7,7 @@ use crate::error::{Code, free, guard};
 use crate::layout::LayoutHandle;
 use crate::lent_blocks::writeable;
 use crate::options::Options;
+use crate::output::Output;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Item, Layout, Op, Pattern, World, with_element};
@@ -129,20 +130,23 @@ unsafe fn prepare<I: Index>(
 }
 
 /// # Safety
-/// `values` and the fill are valid, and hold `T`s.
+/// `values`, the fill and the output are valid, and hold `T`s.
 unsafe fn scatter<T: Element>(
     pattern: &Pattern,
     op: Op,
     (item, values): (Item, Array),
-    options: Options,
+    given: Options,
 ) -> Checked<coscatter::Result<Box<ResultHandle>>> {
     // SAFETY: the caller vouches for both.
     let (values, options) = unsafe {
-        (args::items(values.data.cast::<T>(), values.count, "values")?.as_ref(), options.typed(item)?)
+        (args::items(values.data.cast::<T>(), values.count, "values")?.as_ref(), given.typed(item)?)
     };
-    Ok(item
-        .flat_pattern(pattern)
+    let pattern = item.flat_pattern(pattern);
+    // SAFETY: the caller vouches for the output too.
+    let out = unsafe { Output::of(&given, item, pattern.layout(), pattern.rank()) }?;
+    Ok(pattern
         .scatter_with(op, values, options)
+        .and_then(|it| out.take(it))
         .map(|it| ResultHandle::new(it).of_items(item)))
 }
 

@@ -6,6 +6,7 @@ use crate::codes::{OpCode, op_of, with_index};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::options::Options;
+use crate::output::Output;
 use crate::pattern::PatternHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
@@ -181,7 +182,7 @@ pub unsafe extern "C" fn coscatter_begin_refusal(
 
 fn begin_refusal(world: &World, why: &str, options: Option<&Options>) -> coscatter::Result<PendingHandle> {
     let open = world.begin_refusal(coscatter::Stay::Open, why, Options::deadline_of(options))?;
-    Ok(PendingHandle(Box::new(open), Item::Plain(u32::TYPE)))
+    Ok(PendingHandle(Box::new((open, Output::NONE)), Item::Plain(u32::TYPE)))
 }
 
 trait AnyPending: Send {
@@ -189,17 +190,18 @@ trait AnyPending: Send {
     fn wait(self: Box<Self>, deadline: Option<Duration>) -> coscatter::Result<Box<ResultHandle>>;
 }
 
-impl<T: Element> AnyPending for Pending<T> {
+impl<T: Element> AnyPending for (Pending<T>, Output<T>) {
     fn ready_within(&self, patience: Duration) -> bool {
-        Pending::ready_within(self, patience)
+        self.0.ready_within(patience)
     }
 
     fn wait(self: Box<Self>, deadline: Option<Duration>) -> coscatter::Result<Box<ResultHandle>> {
+        let (pending, out) = *self;
         let result = match deadline {
-            Some(deadline) => self.wait_for(deadline),
-            None => Pending::wait(*self),
+            Some(deadline) => pending.wait_for(deadline),
+            None => pending.wait(),
         };
-        result.map(ResultHandle::new)
+        out.take(result?).map(ResultHandle::new)
     }
 }
 
@@ -273,13 +275,16 @@ fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     // SAFETY: a call's fill is one item of its values' type.
     let options = unsafe { call.options.typed(call.item) }?;
     let Call { world, layout, op, .. } = *call;
+    // SAFETY: a call's output has its values' type, and lasts as long as its input.
+    let out = unsafe { Output::of(&call.options, call.item, layout, world.rank()) }?;
     Ok(match call.until {
-        Until::Begun => world.begin(layout, op, cells, values, options).map(|it| Box::new(it) as _),
+        Until::Begun => world.begin(layout, op, cells, values, options).map(|it| Box::new((it, out)) as _),
         Until::Checked => {
-            world.begin_checked((layout, op), cells, values, options).map(|it| Box::new(it) as _)
+            world.begin_checked((layout, op), cells, values, options).map(|it| Box::new((it, out)) as _)
         }
         Until::Decided => world
             .scatter_with(layout, op, cells.as_ref(), values.as_ref(), options)
+            .and_then(|it| out.take(it))
             .map(|it| Box::new(it) as _),
     })
 }

@@ -12,6 +12,7 @@ mod join;
 mod layout;
 mod locking;
 mod on_demand;
+mod output;
 mod pattern;
 mod pending;
 mod read_only;

@@ -6,6 +6,7 @@ use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
+use crate::output::Output;
 use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value, extract};
@@ -48,6 +49,7 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     let options = deadline.map_or(options, |deadline| options.deadline(deadline));
     let (op, items) = (convert::op(&call.op.str()?.to_cow()?)?, extract(Some(call.items), "items")?);
     item.check(op).map_err(usage)?;
+    let output = Output::new(call.keywords.out, item, layout, world.rank())?;
     if !call.callback.is_callable() {
         return Err(usage(format!("callback is {:?}, which cannot be called", call.callback)));
     }
@@ -64,7 +66,9 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     };
     let round = (&item.flat_layout(layout), op, options);
     let pending = match py.detach(|| world.feed(round, items.unwrap_or(0), make, is_interrupted)) {
-        Ok(open) => Pending::new(open, item, deadline.map(|whole| whole.saturating_sub(began.elapsed()))),
+        Ok(open) => {
+            Pending::new((open, output), item, deadline.map(|whole| whole.saturating_sub(began.elapsed())))
+        }
         Err(error) => return Ok(Err(raise(error))),
     };
     let mut raised = lock(&raised).take();

@@ -4,6 +4,7 @@ use crate::arrays::{Array, flat_view, with_index};
 use crate::cells;
 use crate::errors::{add_cause, converted, raise, usage};
 use crate::layout::Layout;
+use crate::output::Output;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
 use crate::{convert, gather, waiting};
@@ -71,11 +72,12 @@ fn scatter<T: Value>(
     keywords: &Keywords,
 ) -> Ended<Scattered> {
     let (py, item, options) = (op.py(), values.item, keywords.options::<T>(values.item)?);
+    let mut out = Output::new(keywords.out, item, pattern.prepared.layout(), pattern.rank)?;
     let (op, lent) = (convert::op(&op.str()?.to_cow()?)?, values.lend::<T>()?);
     item.check(op).map_err(usage)?;
     let values = lent.as_ref();
     let result = waiting::interruptibly(py, |go_on| {
-        item.flat_pattern(&pattern.prepared).scatter_while(op, values, options, Some(go_on))
+        out.take(item.flat_pattern(&pattern.prepared).scatter_while(op, values, options, Some(go_on))?)
     });
     Ok(result.map(|result| Scattered::new(result, item)))
 }
@@ -91,16 +93,17 @@ fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &
 #[pymethods]
 impl Pattern {
     /// Collective: `World.scatter`, with this pattern's layout, cells and first index.
-    #[pyo3(signature = (op, values, *, tag = None, fill = None, deadline = None))]
+    #[pyo3(signature = (op, values, *, out = None, tag = None, fill = None, deadline = None))]
     fn scatter<'py>(
         &self,
         op: Argument<'_, 'py>,
         values: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
         tag: Option<Argument<'_, 'py>>,
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Scattered> {
-        let keywords = Keywords { tag, fill, deadline, first_index: None };
+        let keywords = Keywords { out, tag, fill, deadline, first_index: None };
         self.unless_refused(op.py(), keywords, || {
             let values = Array::new(values, "values")?;
             values.check_rows(self.rows, self.prepared.layout())?;
@@ -117,7 +120,7 @@ impl Pattern {
         tag: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { tag, fill: None, deadline, first_index: None };
+        let keywords = Keywords { out: None, tag, fill: None, deadline, first_index: None };
         self.unless_refused(block.py(), keywords, || {
             let (block, out) = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out)?;
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))

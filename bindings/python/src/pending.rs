@@ -3,6 +3,7 @@
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::locking::lock;
+use crate::output::Output;
 use crate::results::Scattered;
 use crate::waiting;
 use coscatter::{Element, Item};
@@ -38,23 +39,24 @@ trait Open: Send {
     fn give_up(self: Box<Self>, from_callback: bool);
 }
 
-impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
+impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
     fn ready_within(&self, patience: Duration) -> bool {
-        coscatter::Pending::ready_within(self, patience)
+        self.0.ready_within(patience)
     }
 
     fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered> {
-        self.wait_for(Duration::ZERO).map(|result| Scattered::new(result, item))
+        let (open, mut out) = *self;
+        out.take(open.wait_for(Duration::ZERO)?).map(|result| Scattered::new(result, item))
     }
 
     fn give_up(self: Box<Self>, from_callback: bool) {
-        drop(self.wait_unheard(Some(Duration::ZERO), from_callback));
+        drop(self.0.wait_unheard(Some(Duration::ZERO), from_callback));
     }
 }
 
 impl Pending {
     pub fn new<T: Element + numpy::Element>(
-        open: coscatter::Pending<T>,
+        open: (coscatter::Pending<T>, Output<T>),
         item: Item,
         deadline: Option<Duration>,
     ) -> Pending {

@@ -5,6 +5,7 @@ use crate::cells;
 use crate::convert;
 use crate::errors::{is_complaint, usage};
 use crate::layout::Layout;
+use crate::output::Output;
 use crate::pending::Pending;
 use coscatter::{Element, Index, Item, Options, Stay, Type, World, with_default_floats, with_element};
 use pyo3::prelude::*;
@@ -28,6 +29,8 @@ pub(crate) struct Keywords<'a, 'py> {
     pub fill: Option<Argument<'a, 'py>>,
     pub deadline: Option<Argument<'a, 'py>>,
     pub first_index: Option<Argument<'a, 'py>>,
+    /// That of a scatter.
+    pub out: Option<Argument<'a, 'py>>,
 }
 
 impl Keywords<'_, '_> {
@@ -94,6 +97,7 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let options = call.keywords.untimed_options(values.item)?;
     let op = convert::op(&call.op.str()?.to_cow()?)?;
     values.item.check(op).map_err(usage)?;
+    let out = Output::new(call.keywords.out, values.item, layout, world.rank())?;
     let begun = world.begin_scatter(
         *stay,
         (&values.item.flat_layout(layout), op),
@@ -101,7 +105,7 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
         values.lend::<T>()?,
         options,
     );
-    Ok(begun.map(|open| Pending::new(open, values.item, *deadline)))
+    Ok(begun.map(|open| Pending::new((open, out), values.item, *deadline)))
 }
 
 /// That of located values is a value alone.

@@ -7,6 +7,7 @@ use crate::grid;
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::on_demand::OnDemand;
+use crate::output::Output;
 use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
@@ -66,7 +67,7 @@ impl World {
             Err(complaint) if stays_open => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);
                 let open = world.begin_refusal(stay, &complaint.value(py).to_string(), None);
-                open.map(|open| Pending::new(open, Item::Plain(u32::TYPE), deadline))
+                open.map(|open| Pending::new((open, Output::NONE), Item::Plain(u32::TYPE), deadline))
             }
             Err(complaint) => self.refuse_for(py, call.keywords, complaint)?,
         };
@@ -114,19 +115,23 @@ impl World {
     /// `tag` names the round, `fill` is what untouched cells hold, and `first_index` is the index of
     /// cell 0, here and in the result. After `deadline` seconds it raises InDoubt. Ctrl-C gives the round
     /// up in the same way.
-    #[pyo3(signature = (layout, op, cells, values, *, tag = None, fill = None, deadline = None, first_index = None))]
+    ///
+    /// `out` takes this rank's whole block, and is laid out as for `merge_into`. It is written only by a call, or a `wait`,
+    /// that gives a result. That has values of its own, which later changes of `out` leave alone.
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None))]
     fn scatter<'py>(
         &self,
         layout: Argument<'_, 'py>,
         op: Argument<'_, 'py>,
         cells: Argument<'_, 'py>,
         values: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
         tag: Option<Argument<'_, 'py>>,
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { tag, fill, deadline, first_index };
+        let keywords = Keywords { out, tag, fill, deadline, first_index };
         let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
         pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py(), false))
@@ -139,19 +144,20 @@ impl World {
     /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that
     /// exist already, against the larger array of which one is a slice, or against compiled code.
     /// Don't write through those: each write then still counts once, as it was read, or the round fails as bad input.
-    #[pyo3(signature = (layout, op, cells, values, *, tag = None, fill = None, deadline = None, first_index = None))]
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None))]
     fn begin<'py>(
         &self,
         layout: Argument<'_, 'py>,
         op: Argument<'_, 'py>,
         cells: Argument<'_, 'py>,
         values: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
         tag: Option<Argument<'_, 'py>>,
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
-        let keywords = Keywords { tag, fill, deadline, first_index };
+        let keywords = Keywords { out, tag, fill, deadline, first_index };
         self.begin_call(Call { layout, op, cells, values, keywords }, true)
     }
 
@@ -161,7 +167,7 @@ impl World {
     /// Ranges grow until each gives about 250,000 values. The callback runs on this thread, and may not call the world.
     /// Writes that don't fit the pool are asked for several times: a range must then give the same ones in the same order.
     /// If it does not, or raises an exception, all ranks raise RoundFailed, here with that exception as its cause.
-    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, tag = None, fill = None, deadline = None, first_index = None))]
+    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None))]
     fn scatter_from<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -169,12 +175,13 @@ impl World {
         items: Argument<'_, 'py>,
         callback: Argument<'_, 'py>,
         dtype: Option<Argument<'_, 'py>>,
+        out: Option<Argument<'_, 'py>>,
         tag: Option<Argument<'_, 'py>>,
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { tag, fill, deadline, first_index };
+        let keywords = Keywords { out, tag, fill, deadline, first_index };
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.run(&world, self.deadline))?
@@ -205,7 +212,7 @@ impl World {
             let (mine, periodic) = (grid::ranges(r#box, &shape)?, grid::periodic(periodic, shape.len())?);
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };
-        let keywords = Keywords { tag: None, fill: None, deadline: None, first_index: None };
+        let keywords = Keywords::default();
         let (shape, mine, order, periodic, components) = self.unless_refused(py, keywords, checked)?;
         waiting::blocking(py, move || {
             world.grid_with_components((&shape, &mine), order, &periodic, components).map(Layout)
@@ -231,7 +238,7 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { tag, fill: None, deadline, first_index };
+        let keywords = Keywords { out: None, tag, fill: None, deadline, first_index };
         let call = gather::Call { layout, block, cells, out, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.gather(&world))?

@@ -46,6 +46,8 @@ pub use api::item::Item;
 pub use api::on_demand::check_not_in_callback;
 pub use api::on_demand::{CallbackResult, Chunk};
 pub use api::options::Options;
+#[doc(hidden)]
+pub use api::output::check_output;
 pub use api::pattern::Pattern;
 pub use api::pending::Pending;
 #[doc(hidden)]

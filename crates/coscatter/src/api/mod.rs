@@ -9,6 +9,7 @@ pub(crate) mod input;
 pub(crate) mod item;
 pub(crate) mod on_demand;
 pub(crate) mod options;
+pub(crate) mod output;
 pub(crate) mod pattern;
 pub(crate) mod pending;
 pub(crate) mod read;

@@ -156,6 +156,11 @@ impl Pattern {
         self.requests.refuse_within(why, deadline)
     }
 
+    /// The rank whose indices it stands for.
+    pub fn rank(&self) -> usize {
+        self.rank.index()
+    }
+
     /// The layout that it was made for.
     pub fn layout(&self) -> &Layout {
         self.prepared.layout()

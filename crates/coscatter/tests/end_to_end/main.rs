@@ -23,6 +23,7 @@ mod jobs;
 mod located;
 mod on_demand;
 mod ordinary_users;
+mod output;
 mod outsiders;
 mod patterns;
 mod peaks;

@@ -249,6 +249,23 @@ impl Block {
         dense
     }
 
+    /// Replaces `out` with what [`values`](Self::values) would give, without making that.
+    ///
+    /// # Panics
+    /// If `out` has not the block's shape.
+    pub fn write_all<T: Element>(&self, out: &mut [T]) {
+        assert_eq!((T::TYPE, out.len() as u64), self.shape());
+        let mut from = 0;
+        for (&start, span) in &self.spans {
+            if let Span::Thick { width, .. } = *span {
+                fill_by_turns(&mut out[from..start as usize], self.fill_from(from as u64));
+                from = start as usize + width as usize;
+            }
+        }
+        fill_by_turns(&mut out[from..], self.fill_from(from as u64));
+        self.spread_into(out);
+    }
+
     /// Writes the set values to their places in `all`.
     pub(super) fn spread_into<T: Element>(&self, all: &mut [T]) {
         for (&start, &span) in &self.spans {
