@@ -10,7 +10,9 @@ pub struct Malformed(pub &'static str);
 
 /// The bytes of a value.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types serialise into a vector without failing")
+    // Most messages fit, and so take one allocation.
+    postcard::to_extend(value, Vec::with_capacity(120))
+        .expect("our types serialise into a vector without failing")
 }
 
 /// Appends the bytes of a value.

@@ -3,6 +3,7 @@
 //! A handler that interrupts the C library's `malloc` keeps an arena's lock for as long as it runs. An engine that shared
 //! that arena, or freed what the caller had allocated there, would fall silent. See journal/bug-47-slow-signal-handler.md.
 
+use crate::os::free_lists::{Class, FreeLists};
 use crate::os::signals::Blocked;
 use dlmalloc::Dlmalloc;
 use std::alloc::{GlobalAlloc, Layout};
@@ -31,6 +32,8 @@ static mut RESERVE: [u128; RESERVE_BYTES / 16] = [0; RESERVE_BYTES / 16];
 struct Heaps {
     main: Dlmalloc<Pages>,
     reserve: Dlmalloc<Pages>,
+    /// Of the main heap, to which they are still in use.
+    free_lists: FreeLists,
     /// How far the small allocations have fallen below their peak since the last purge. So much may be free and resident.
     idle_bytes: usize,
     /// The free chunks of the last purge. Each must be paid for by a KiB, or freeing a fragmented heap would take quadratic time.
@@ -67,6 +70,7 @@ impl Heaps {
         *self.main.allocator_mut() = Pages::Refused;
         // SAFETY: each chunk is ours from its `malloc` to its `free`, and has room for a link.
         unsafe {
+            self.free_lists.drain(|start, bytes| self.main.free(start, bytes, 1));
             while bytes >= 2 * PAGE_BYTES {
                 let start = self.main.malloc(bytes, align_of::<Link>());
                 if start.is_null() {
@@ -118,6 +122,7 @@ const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
     Mutex::new(Heaps {
         main: Dlmalloc::new_with_allocator(Pages::Mapped),
         reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
+        free_lists: FreeLists::new(),
         idle_bytes: 0,
         purged_chunks: 0,
         allocations: 0,
@@ -166,20 +171,24 @@ fn is_reserved(start: *mut u8) -> bool {
 /// The fields are dropped in this order: the lock is free before a handler runs.
 struct Locked(MutexGuard<'static, Heaps>, Blocked);
 
+#[inline(always)]
 fn lock() -> Locked {
     let blocked = Blocked::new();
+    let at_once = (PROCESS.load(Relaxed) != 0).then(|| heaps().try_lock().ok()).flatten();
+    Locked(at_once.unwrap_or_else(wait_for_lock), blocked)
+}
+
+#[cold]
+fn wait_for_lock() -> MutexGuard<'static, Heaps> {
     if PROCESS.load(Relaxed) == 0 && PROCESS.swap(std::process::id(), Relaxed) == 0 {
         // SAFETY: the handler neither unwinds nor allocates. This fails only for lack of memory.
         _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
-    }
-    if let Ok(heaps) = heaps().try_lock() {
-        return Locked(heaps, blocked);
     }
     // A handler of the program's may run in the child before ours.
     if PROCESS.load(Relaxed) != std::process::id() {
         in_child();
     }
-    Locked(heaps().lock().unwrap_or_else(PoisonError::into_inner), blocked)
+    heaps().lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// # Safety
@@ -192,16 +201,18 @@ unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
     start
 }
 
-impl Locked {
-    /// The heap of an allocation, unless that has been given up.
-    ///
-    /// # Safety
-    /// It must have been [`marked`].
-    unsafe fn heap_of(&mut self, start: *mut u8, bytes: usize) -> Option<&mut Dlmalloc<Pages>> {
-        let heap = if is_reserved(start) { &mut self.0.reserve } else { &mut self.0.main };
-        // SAFETY: the caller's.
-        (unsafe { start.add(bytes).read() } == GENERATION.load(Relaxed)).then_some(heap)
-    }
+/// False for an allocation from heaps that have been given up.
+///
+/// # Safety
+/// It must have been [`marked`], and the lock be held.
+unsafe fn is_of_these_heaps(start: *mut u8, bytes: usize) -> bool {
+    // SAFETY: the caller's.
+    unsafe { start.add(bytes).read() == GENERATION.load(Relaxed) }
+}
+
+/// What a heap is asked for. A small chunk must suit any later allocation of its class.
+fn chunk_bytes(bytes: usize, align: usize) -> usize {
+    Class::of(bytes + 1, align).map_or(bytes + 1, Class::bytes)
 }
 
 /// An allocator that no signal handler can hold up. The libraries for C, Fortran and Python always use it.
@@ -231,10 +242,14 @@ unsafe impl GlobalAlloc for Allocator {
         let Locked(heaps, blocked) = &mut lock();
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
-            let mut start = heaps.main.malloc(bytes + 1, align);
+            let class = Class::of(bytes + 1, align);
+            let mut start = match class.and_then(|class| heaps.free_lists.pop(class)) {
+                Some(chunk) => chunk.as_ptr(),
+                None => heaps.main.malloc(chunk_bytes(bytes, align), align),
+            };
             heaps.count(0, bytes);
             if start.is_null() && (bytes <= CALLERS_BYTES || blocked.was_blocked()) {
-                start = heaps.reserve.malloc(bytes + 1, align);
+                start = heaps.reserve.malloc(chunk_bytes(bytes, align), align);
             }
             heaps.allocations += usize::from(!start.is_null());
             marked(start, bytes)
@@ -263,11 +278,17 @@ unsafe impl GlobalAlloc for Allocator {
                 return_pages(start, layout.size());
             }
             let mut locked = lock();
-            if let Some(heap) = locked.heap_of(start, layout.size()) {
-                heap.free(start, layout.size() + 1, layout.align());
-                locked.0.count(layout.size(), 0);
-                locked.0.allocations -= 1;
+            if !is_of_these_heaps(start, layout.size()) {
+                return;
             }
+            let (heaps, bytes, align) = (&mut *locked.0, layout.size(), layout.align());
+            if is_reserved(start) {
+                heaps.reserve.free(start, chunk_bytes(bytes, align), align);
+            } else if !Class::of(bytes + 1, align).is_some_and(|class| heaps.free_lists.push(class, start)) {
+                heaps.main.free(start, chunk_bytes(bytes, align), align);
+            }
+            heaps.count(bytes, 0);
+            heaps.allocations -= 1;
         }
     }
 
@@ -279,11 +300,14 @@ unsafe impl GlobalAlloc for Allocator {
                 (true, true) => {
                     return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
                 }
+                _ if Class::of(old_bytes.max(bytes) + 1, align).is_some() => null_mut(),
                 (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start) => {
                     let mut locked = lock();
-                    let resized = locked.heap_of(start, old_bytes).map_or(null_mut(), |heap| {
-                        marked(heap.realloc(start, old_bytes + 1, align, bytes + 1), bytes)
-                    });
+                    let [old, new] = [old_bytes, bytes].map(|bytes| chunk_bytes(bytes, align));
+                    let resized = match is_of_these_heaps(start, old_bytes) {
+                        true => marked(locked.0.main.realloc(start, old, align, new), bytes),
+                        false => null_mut(),
+                    };
                     locked.0.count(old_bytes, if resized.is_null() { old_bytes } else { bytes });
                     resized
                 }

@@ -461,8 +461,8 @@ impl Directory {
 
     /// Posts what is due, and says if this rank should stop. `away` gives nothing until this rank has joined.
     pub fn tick(&mut self, now: Time, voice: Voice, away: impl Fn() -> Option<Vec<Rank>>) -> Option<Stop> {
-        let founder = self.seats.get(&Rank(0)).map(|seat| seat.member_info().clone());
-        if let (Some(_), Some(founder)) = (self.forward_at.take_if(|at| *at <= now), &founder) {
+        let founder = |it: &Self| it.seats.get(&Rank(0)).map(|seat| seat.member_info().clone());
+        if let Some(founder) = &self.forward_at.take_if(|at| *at <= now).and_then(|_| founder(self)) {
             let announced = std::mem::take(&mut self.announced);
             let is_news = |member_info: &MemberInfo| {
                 !self.is_enrolled(founder)
@@ -476,7 +476,7 @@ impl Directory {
             }
         }
         if self.owes_hello && now >= self.announced_at + FIRST_GAP {
-            self.announce(now, Voice::Quiet, founder.as_ref(), away());
+            self.announce(now, Voice::Quiet, founder(self).as_ref(), away());
         }
         if voice == Voice::Quiet {
             if self.member_info().rank == Rank(0) && now >= self.announced_at + REMINDER_GAP {
@@ -485,7 +485,12 @@ impl Directory {
             (self.hello_at, self.gap) = (None, Duration::from_millis(250));
         } else if *self.hello_at.get_or_insert(now + self.gap) <= now {
             // Rank 0 hears from the seeds. Only the few ranks that are cut off from the tree also try it directly.
-            self.announce(now, voice, founder.as_ref().filter(|_| voice == Voice::AllMemberInfos), away());
+            self.announce(
+                now,
+                voice,
+                founder(self).as_ref().filter(|_| voice == Voice::AllMemberInfos),
+                away(),
+            );
             std::mem::take(&mut self.disputed).into_iter().for_each(|held| self.dispute(now, held.at(now)));
         }
         self.changed |= self.vetting.recall_at.take_if(|at| *at <= now).is_some();
