@@ -2,8 +2,9 @@
 
 use super::names::StateName;
 use super::path::{is_mine, is_strangers};
+use crate::os::user::{self, OVERFLOW_USER};
 use coscatter_os::standard_streams;
-use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom, fstat};
+use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom, Stat, fstat};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
@@ -12,6 +13,10 @@ use std::io;
 ///
 /// Whoever can read the state can hold its lock, so new files are private.
 pub(super) fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    open_and_stat(directory, name, flags).map(|(file, _)| file)
+}
+
+pub(super) fn open_and_stat(directory: &File, name: &str, flags: OFlags) -> io::Result<(File, Stat)> {
     let flags = flags | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
     #[cfg(test)]
     let flags = super::tests::let_reads_fail(directory, name, flags);
@@ -22,14 +27,16 @@ pub(super) fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result
         Err(Errno::LOOP) => return refuse("is a symbolic link"),
         file => file?,
     };
+    let is_anothers = |about: &Stat| match is_mine(about) {
+        true => about.st_uid == OVERFLOW_USER && user::is_lookalikes(&file),
+        false => is_strangers(about),
+    };
     match fstat(&file)? {
         about if FileType::from_raw_mode(about.st_mode) != FileType::RegularFile => {
             refuse("is no plain file")
         }
-        about if is_strangers(&about) || (is_mine(&about) && crate::os::user::is_lookalikes(&file)) => {
-            refuse("belongs to another user")
-        }
-        _ => Ok(file.into()),
+        about if is_anothers(&about) => refuse("belongs to another user"),
+        about => Ok((file.into(), about)),
     }
 }
 

@@ -118,7 +118,8 @@ impl StateFile {
     /// Whether a successor has saved in this very file, as one may that has no room for a new one.
     pub fn is_overtaken(&self, folder: &Folder) -> bool {
         // Opening it anew drops what this machine has cached of it.
-        let anew = folder.open(&self.name.to_string(), OFlags::RDONLY);
+        let anew =
+            folder.is_on_network.then(|| folder.open(&self.name.to_string(), OFlags::RDONLY).ok()).flatten();
         let file = anew.as_ref().unwrap_or(&self.file);
         let mut header = [0; FORMAT_BYTES + HEADER_BYTES];
         let has_more = file.read_exact_at(&mut header, ((1 - self.spare) * SLOT_BYTES) as u64).is_ok()
