@@ -362,6 +362,7 @@ pub unsafe extern "C" fn coscatter_stats_json(
 /// Releases a result, and with it the values that coscatter_local gave.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_result_free(result: Option<Box<ResultHandle>>) {
+    let _call = coscatter::OneCall::enter();
     free(result);
 }
 

@@ -38,6 +38,7 @@ pub unsafe extern "C" fn coscatter_scatter(
     options: Option<&Options>,
     result: Option<&mut MaybeUninit<Option<Box<ResultHandle>>>>,
 ) -> Code {
+    let _call = coscatter::OneCall::enter();
     guard(|| {
         let result = cleared(result, "result");
         let world = &given(world, "world")?.0;

@@ -70,6 +70,8 @@ pub use error::{Error, Result};
 pub use os::allocator::Allocator;
 #[doc(hidden)] // For the bindings, which convert floats too.
 pub use os::floats::with_default_floats;
+#[doc(hidden)] // For the bindings, which allocate too.
+pub use os::signals::OneCall;
 #[doc(hidden)] // For the bindings, which start a thread too.
 pub use os::threads::thread_local_bytes;
 #[doc(hidden)]

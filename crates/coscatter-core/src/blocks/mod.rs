@@ -211,6 +211,10 @@ impl Results {
         }
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.reader.is_reading()
+    }
+
     pub fn excuse(&mut self, now: Time, absence: Duration) {
         self.reader.excuse(now, absence);
     }

@@ -99,6 +99,10 @@ impl Reader {
         self.ask_more(mail, holders, id);
     }
 
+    pub fn is_reading(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
     /// Asks for more runs, or ends a read that has all its values.
     fn ask_more(&mut self, mail: &mut Mail, holders: &Holders, id: u64) {
         while let Some(read) = self.reads.get_mut(&id).filter(|read| read.open < OWNERS_AT_ONCE) {

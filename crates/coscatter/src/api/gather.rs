@@ -62,6 +62,7 @@ impl World {
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
+        let _call = crate::OneCall::enter();
         self.expect_scatter(layout, out.len());
         let answer = input::lend_to_gather((cells, options.first_index), block, out, |input| {
             let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };

@@ -2,7 +2,7 @@
 //!
 //! The engine sees only plain slices. The caller's `AsRef` and `Drop` never run on it, where they could hang or end the rank.
 
-use crate::os::threads;
+use crate::os::{signals, threads};
 use coscatter_base::{Cells, Gathering, Input, Values, ValuesMut, Writes};
 use coscatter_data::combine::Element;
 use std::convert::Infallible;
@@ -75,7 +75,9 @@ struct Lender(Receiver<Infallible>);
 
 impl Drop for Lender {
     fn drop(&mut self) {
-        let Err(_) = self.0.recv();
+        if self.0.try_recv() == Err(TryRecvError::Empty) {
+            let Err(_) = signals::with_signals(|| self.0.recv());
+        }
     }
 }
 

@@ -95,6 +95,7 @@ impl Pattern {
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Scattered<T>> {
+        let _call = crate::OneCall::enter();
         self.expect(values.len());
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
         let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
@@ -132,6 +133,7 @@ impl Pattern {
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
+        let _call = crate::OneCall::enter();
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {

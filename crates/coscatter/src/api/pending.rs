@@ -35,6 +35,7 @@ pub struct Pending<T> {
 impl<T: Element> Pending<T> {
     /// Waits at most `patience`, and says whether `wait` would return at once. It gives nothing up.
     pub fn ready_within(&self, patience: Duration) -> bool {
+        let _call = crate::OneCall::enter();
         self.requests.is_ready(self.ticket, patience)
     }
 
@@ -68,9 +69,11 @@ impl<T: Element> Pending<T> {
     }
 
     fn end(mut self, heard: impl FnOnce(Answer) -> Answer) -> Result<Scattered<T>> {
+        let call = crate::OneCall::enter();
         let answer = self.requests.take(self.ticket, self.deadline).map(heard);
         let result =
             answer.and_then(|answer| Scattered::new(&self.requests, self.rank, &self.layout, answer));
+        drop(call);
         drop(self.take_input());
         result
     }

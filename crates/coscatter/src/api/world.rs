@@ -217,6 +217,7 @@ impl World {
         values: &[T],
         options: Options<T>,
     ) -> Result<Scattered<T>> {
+        let _call = crate::OneCall::enter();
         self.expect_scatter(layout, values.len());
         let answer = input::lend(cells, values, options.first_index, |input| {
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };

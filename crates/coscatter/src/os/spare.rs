@@ -4,6 +4,7 @@
 //! From the engine on, its own reserve takes over: see `engine/headroom.rs`.
 
 use crate::os::logs;
+use crate::os::signals::with_signals;
 use coscatter_os::Region;
 use std::cell::Cell;
 use std::hint::black_box;
@@ -45,7 +46,14 @@ thread_local! {
 
 /// Call it before small allocations, and again after a large one. False if there is no room for them even now.
 pub(crate) fn make_room() -> bool {
-    if STAGE.get() == Stage::Fresh && make_room_in_malloc() {
+    if STAGE.get() == Stage::Fresh {
+        with_signals(prepare_thread);
+    }
+    make_room_for(|| black_box(&mut Vec::<u8>::new()).try_reserve_exact(SMALL_BYTES).is_ok())
+}
+
+fn prepare_thread() {
+    if make_room_in_malloc() {
         // The first use of a thread-local variable with a destructor takes malloc's lock and the loader's, which the
         // program may hold for long. So those that a turn needs are used now: the thread's handle, raft's generator, the logs.
         drop((std::thread::current(), rand::thread_rng(), logs::current()));
@@ -54,7 +62,6 @@ pub(crate) fn make_room() -> bool {
         _ = receiver.recv_timeout(Duration::ZERO);
         END.with(|_| STAGE.set(Stage::Prepared));
     }
-    make_room_for(|| black_box(&mut Vec::<u8>::new()).try_reserve_exact(SMALL_BYTES).is_ok())
 }
 
 /// Whether this thread may turn the engine.

@@ -367,13 +367,21 @@ impl Link {
         moved
     }
 
+    /// Whether a read or a write has something to do.
+    pub fn can_move(&self) -> bool {
+        let State::Open(Open { transport, broken, .. }) = &self.state else { return self.loss.is_some() };
+        transport.readable()
+            || (!self.queue.is_empty() && transport.writable())
+            || *broken
+            || self.loss.is_some()
+    }
+
     /// Asks to be signalled of anything new. False if there is something to do already.
     pub fn prepare_to_sleep(&mut self) -> bool {
-        let State::Open(open) = &mut self.state else { return self.loss.is_none() };
-        let wants_room = !self.queue.is_empty();
-        open.transport.prepare_to_sleep(wants_room);
-        let can_move = open.transport.readable() || (wants_room && open.transport.writable());
-        !(can_move || open.broken || self.loss.is_some())
+        if let State::Open(open) = &mut self.state {
+            open.transport.prepare_to_sleep(!self.queue.is_empty());
+        }
+        !self.can_move()
     }
 
     pub fn wake_up(&mut self) {

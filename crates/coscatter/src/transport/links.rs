@@ -233,6 +233,10 @@ impl Links {
         });
     }
 
+    pub fn can_move(&self) -> bool {
+        self.active.iter().any(|&number| self.all[number].can_move())
+    }
+
     /// Asks to be signalled of anything new. False if there is something to do already.
     pub fn prepare_to_sleep(&mut self) -> bool {
         self.active.iter().all(|&number| self.all[number].prepare_to_sleep())

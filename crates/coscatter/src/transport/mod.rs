@@ -53,6 +53,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const EVENTS_A_TURN: usize = 256;
+const BETWEEN_POLLS: Duration = Duration::from_micros(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// Counting the program's descriptors can mean listing them, so it is done no more often.
 const BETWEEN_COUNTS: Duration = Duration::from_millis(100);
@@ -81,6 +82,9 @@ pub(crate) struct Net {
     posts: Posts,
     /// Neighbours have been asked to signal what they write.
     armed: bool,
+    /// [`Net::has_traffic`] has left the next turn its `events`.
+    has_polled: bool,
+    polled_at: Instant,
     /// The descriptors that the program held at the join, and when they were last shared out, which is first once the rails are known.
     taken_at_join: u64,
     counted_at: Option<Instant>,
@@ -122,6 +126,8 @@ impl Net {
             links: Links::new(&config.job_config),
             posts: Posts::new(places, bypass::Meeting::new(&context.key, &config.seeds)),
             armed: false,
+            has_polled: false,
+            polled_at: Instant::now(),
             taken_at_join,
             counted_at: None,
             claim: machine::Claim::default(),
@@ -216,9 +222,27 @@ impl Net {
     /// Writes what is queued, waits up to `timeout` for traffic or the waker, and adds what came to
     /// `deliver`. Its work is bounded. It may return early with nothing, and never waits while work is left.
     pub fn turn(&mut self, node: &impl Directory, timeout: Duration, deliver: &mut Vec<Event>) {
+        if std::mem::take(&mut self.has_polled) {
+            self.context.now = Instant::now();
+            self.take_in(node, deliver);
+            return self.flush(node);
+        }
         self.flush(node);
         self.wait(timeout);
         self.take_in(node, deliver);
+    }
+
+    /// Whether a turn would find something to read or write. If so, one must follow. Within a host this takes no system call.
+    pub fn has_traffic(&mut self) -> bool {
+        self.events.clear();
+        // The sockets have their turn too, however busy the rings are.
+        let is_recent = || self.polled_at.elapsed() < BETWEEN_POLLS;
+        let can_move = self.links.can_move();
+        if !(can_move && is_recent()) {
+            self.wait(Duration::ZERO);
+        }
+        self.has_polled = can_move || !self.events.is_empty();
+        self.has_polled
     }
 
     /// Writes what is queued, and says how much of `timeout` may be spent waiting for [`traffic`](Net::traffic).
@@ -251,7 +275,9 @@ impl Net {
             if done(self) || left.is_zero() {
                 return;
             }
-            self.wait(left);
+            if !std::mem::take(&mut self.has_polled) {
+                self.wait(left);
+            }
             self.take_in(node, &mut Vec::new());
         }
     }
@@ -289,6 +315,7 @@ impl Net {
             self.links.wake_up();
         }
         self.context.now = Instant::now();
+        self.polled_at = self.context.now;
     }
 
     fn take_in(&mut self, node: &dyn Directory, deliver: &mut Vec<Event>) {

@@ -8,15 +8,22 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 const NO_DATA: EventData = EventData::new_u64(0);
 const NEVER: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+/// A timer that is further off than this is left running. A round that outlasts it does not mind one waking.
+const NEAR: Duration = Duration::from_millis(3);
 
 pub(super) struct Alarm {
     both: OwnedFd,
     traffic: OwnedFd,
     timer: OwnedFd,
+    /// When the timer rings, in nanoseconds from `made`, or [`u64::MAX`] for never.
+    rings_at: AtomicU64,
+    made: Instant,
 }
 
 impl Alarm {
@@ -26,13 +33,18 @@ impl Alarm {
         let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         epoll::add(&both, &traffic, NO_DATA, EventFlags::IN)?;
         epoll::add(&both, &timer, NO_DATA, EventFlags::IN)?;
-        Ok(Alarm { both, traffic, timer })
+        Ok(Alarm { both, traffic, timer, rings_at: u64::MAX.into(), made: Instant::now() })
     }
 
     /// Replaces the time at which it rings.
     pub fn set(&self, after: Duration) -> io::Result<()> {
+        self.rings_at.store(self.time_after(after), Relaxed);
         // To the kernel, zero means never.
         self.set_timer(after.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?)
+    }
+
+    fn time_after(&self, wait: Duration) -> u64 {
+        (self.made.elapsed() + wait).as_nanos() as u64
     }
 
     fn set_timer(&self, it_value: Timespec) -> io::Result<()> {
@@ -44,15 +56,21 @@ impl Alarm {
         Ok(())
     }
 
-    /// Nothing rings until [`Alarm::turn_on`].
+    /// Until [`Alarm::turn_on`] it rings for no traffic, and for no time that is near.
     pub fn turn_off(&self) -> io::Result<()> {
         epoll::modify(&self.both, &self.traffic, NO_DATA, EventFlags::empty())?;
+        if self.rings_at.load(Relaxed) > self.time_after(NEAR) {
+            return Ok(());
+        }
+        self.rings_at.store(u64::MAX, Relaxed);
         self.set_timer(NEVER)
     }
 
-    /// It rings `after` this long, or for traffic, even if that came while it was off.
+    /// It rings `after` this long at the latest, or for traffic, even if that came while it was off.
     pub fn turn_on(&self, after: Duration) -> io::Result<()> {
-        self.set(after)?;
+        if self.rings_at.load(Relaxed) > self.time_after(after) {
+            self.set(after)?;
+        }
         Ok(epoll::modify(&self.both, &self.traffic, NO_DATA, EventFlags::IN)?)
     }
 

@@ -16,7 +16,7 @@ const PAUSES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct BusyPoll {
-    /// Whether this process may use as many cores as its host has ranks.
+    /// Whether its host has a core for each rank.
     pub has_core: bool,
     /// [`MEMORY`], plus recent work and less recent waiting. Behind a slow link it stays low.
     balance: Duration,
@@ -25,7 +25,7 @@ pub(super) struct BusyPoll {
 
 impl BusyPoll {
     pub fn share_host(&mut self, ranks_on_host: usize) {
-        self.has_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= ranks_on_host);
+        self.has_core = super::cores::of_host(ranks_on_host) >= ranks_on_host;
     }
 
     /// Notes a turn that ran from `began` until `now`. True if the engine should not sleep after it.

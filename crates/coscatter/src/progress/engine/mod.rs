@@ -3,6 +3,7 @@
 mod affinity_hint;
 mod alarm;
 mod busy_poll;
+mod cores;
 mod demand;
 mod drivers;
 mod headroom;

@@ -51,8 +51,7 @@ fn runnable_threads() -> Option<usize> {
 impl Spin {
     /// Each rank has a caller and a store, and each core may have one thread more.
     pub fn share_host(&mut self, ranks_on_host: usize) {
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-        self.most_runnable = Some(2 * ranks_on_host + cores);
+        self.most_runnable = Some(2 * ranks_on_host + super::cores::of_host(ranks_on_host));
     }
 
     /// Whether the open round, or else the next, begins with spinning.

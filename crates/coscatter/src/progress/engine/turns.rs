@@ -1,6 +1,7 @@
 //! One turn of the engine: events go to the node, and its actions to the links, the store and the request queue.
 
 use super::busy_poll::BusyPoll;
+use super::cores::Slice;
 use super::demand::Demand;
 use super::headroom::Headroom;
 use super::spin::{Driver, Spin};
@@ -20,6 +21,10 @@ use std::time::{Duration, Instant};
 
 /// How long a rank that is done may spend on sending its last frames.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the files of expired blocks may wait for the next round.
+const REMOVAL_DELAY: Duration = Duration::from_millis(50);
+/// How long the engine polls between two turns, and so how late it may notice a deadline or a caller who wants to drive.
+const POLL_SLICE: Duration = Duration::from_micros(50);
 
 /// Counts the time that the machine was suspended too, so that a rank knows how long it was away.
 pub(super) struct Clock(Duration);
@@ -59,11 +64,13 @@ pub(super) struct Engine {
     pub spin: Spin,
     pub busy_poll: BusyPoll,
     demand: Demand,
+    slice: Slice,
     /// By [`Driver`], as each thread has its own arena.
     reserves: Arc<[Reserve; 2]>,
     rounds: u64,
     events: Vec<Event>,
     messages: Vec<Message>,
+    for_disk: Vec<DiskRequest>,
     /// Why it must stop, once its last frames are sent.
     end: Option<End>,
     /// Why it must stop at once.
@@ -71,6 +78,7 @@ pub(super) struct Engine {
 }
 
 impl Engine {
+    /// Made on the engine's thread.
     pub fn new(
         node: Node,
         net: Net,
@@ -94,10 +102,12 @@ impl Engine {
             spin,
             busy_poll,
             demand,
+            slice: Slice::of_this_thread(),
             reserves,
             rounds: 0,
             events,
             messages,
+            for_disk: Vec::new(),
             end: None,
             halt: None,
         }
@@ -133,23 +143,39 @@ impl Engine {
         }
         // Votes, credit and echoes leave before the computing, not a millisecond later.
         self.carry_out(driver);
-        self.flush();
         self.report_shortage(now, room.denied_bytes());
-        let busy = self.end.is_none() && self.node.work(self.clock.now());
+        let busy = self.end.is_none() && self.node.work(if was_quiet { now } else { self.clock.now() });
         self.carry_out(driver);
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
         self.node.note_work(self.demand.note([began, now], worked));
-        let spins = self.spin.should_spin(now, is_open.then(|| self.node.latency_bound_hops()), driver);
+        let is_awaited = is_open || self.node.is_reading();
+        let spins = self.spin.should_spin(now, is_awaited.then(|| self.node.latency_bound_hops()), driver);
         let busy_polls = self.busy_poll.note([began, now], worked, is_open);
-        if (spins || busy_polls) && !worked {
-            self.flush();
-            if spins { std::thread::yield_now() } else { self.busy_poll.give_way() }
+        if driver == Driver::Thread || !is_open {
+            self.slice.set_short(!is_open);
         }
-        Some(if busy || spins || busy_polls {
-            Duration::ZERO
-        } else {
-            self.node.wake_at().saturating_sub(now)
-        })
+        if is_open && !busy {
+            self.hand_to_store();
+        }
+        if busy {
+            return Some(Duration::ZERO);
+        }
+        let sleep = self.node.wake_at().saturating_sub(now);
+        if spins {
+            self.poll(now + sleep.min(POLL_SLICE));
+        } else if busy_polls && !worked {
+            self.busy_poll.give_way();
+        }
+        Some(if spins || busy_polls { Duration::ZERO } else { sleep })
+    }
+
+    /// Waits without sleeping, until there is something for a turn to do or the clock shows `until`.
+    #[inline(never)] // bench/counts leaves it out by its name.
+    fn poll(&mut self, until: Time) {
+        self.demand.falls_asleep();
+        while !self.requests.has_messages() && !self.net.has_traffic() && self.clock.now() < until {
+            std::thread::yield_now();
+        }
     }
 
     /// Tells the node what this process lacks. Before its first epoch that ends the join, and afterwards it fails a round.
@@ -189,27 +215,24 @@ impl Engine {
             return Duration::ZERO;
         }
         // This passes the outcome on, before the caller goes back to its own work.
-        let nap = self.nap(sleep.unwrap_or_default());
+        let longest = if self.for_disk.is_empty() { Duration::MAX } else { REMOVAL_DELAY };
+        let nap = self.nap(sleep.unwrap_or_default().min(longest));
         if self.reserves[Driver::Thread as usize].is_due() { Duration::ZERO } else { nap }
     }
 
     /// Writes what is queued, and says how much of `sleep` the network allows.
     pub fn nap(&mut self, sleep: Duration) -> Duration {
-        let nap = self.net.nap(&self.node, sleep);
+        let may_sleep = !sleep.is_zero() && self.requests.prepare_to_sleep();
+        let nap = self.net.nap(&self.node, if may_sleep { sleep } else { Duration::ZERO });
         if !nap.is_zero() {
             self.demand.falls_asleep();
         }
         nap
     }
 
-    fn flush(&mut self) {
-        if self.halt.is_none() {
-            self.net.flush(&self.node);
-        }
-    }
-
-    /// If the engine must stop, sends its last frames and says why.
+    /// Ends a turn of the engine's thread. If the engine must stop, sends its last frames and says why.
     pub fn finish(&mut self) -> Option<End> {
+        self.hand_to_store();
         if self.halt.is_none() && self.end.is_some() {
             self.net.drain(&self.node, DRAIN_PATIENCE);
             self.halt = self.end.take();
@@ -218,8 +241,10 @@ impl Engine {
     }
 
     fn carry_out(&mut self, driver: Driver) {
-        let mut for_disk = Vec::new();
+        let (mut has_sent, mut has_failed) = (false, false);
         while let Some(action) = self.node.poll() {
+            has_sent |= matches!(action, Action::Send(..) | Action::Post(..));
+            has_failed |= matches!(action, Action::Notice(Notice::Answer(_, Answer::Failed(..))));
             match action {
                 Action::Send(to, frame, urgency) => self.net.send(&self.node, to, frame, urgency),
                 Action::Disconnect(peer) => self.net.disconnect(peer),
@@ -229,20 +254,27 @@ impl Engine {
                     }
                     self.net.post(to, message);
                 }
-                Action::Disk(request) => for_disk.push(request),
+                Action::Disk(request) => self.for_disk.push(request),
                 Action::Notice(notice) => self.pass_on(notice, driver),
             }
         }
-        if let Some(store) = &self.store
-            && !for_disk.is_empty()
-        {
-            // Waking the store's thread takes as long as several frames do.
+        // Waking the store's thread takes as long as several frames do, so they go first.
+        if has_sent {
             self.net.flush(&self.node);
-            if for_disk.iter().any(|request| matches!(request, DiskRequest::Load(..))) {
-                store.set_batch_bytes(self.headroom.make_room_for_batch(self.clock.now()));
-            }
-            store.request(for_disk);
         }
+        // Nobody waits for a removal, so a caller leaves it to the next wait. But a retry may need the room at once.
+        if has_failed || !self.for_disk.iter().all(|request| matches!(request, DiskRequest::Remove(_))) {
+            self.hand_to_store();
+        }
+    }
+
+    fn hand_to_store(&mut self) {
+        let requests = std::mem::take(&mut self.for_disk);
+        let Some(store) = self.store.as_ref().filter(|_| !requests.is_empty()) else { return };
+        if requests.iter().any(|request| matches!(request, DiskRequest::Load(..))) {
+            store.set_batch_bytes(self.headroom.make_room_for_batch(self.clock.now()));
+        }
+        store.request(requests);
     }
 
     /// Counts a round of this process's. Unless address space is scarce, the second leaves each thread a reserve.

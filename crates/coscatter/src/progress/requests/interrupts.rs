@@ -2,6 +2,7 @@
 
 use super::RequestQueue;
 use crate::error::Result;
+use crate::os::signals::with_signals;
 use coscatter_core::node::{Answer, Ticket};
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -54,7 +55,7 @@ impl RequestQueue {
             if self.is_ready(ticket, left.min(SLICE)) || left <= SLICE {
                 return self.take(ticket, Some(Duration::ZERO));
             }
-            if !go_on() {
+            if !with_signals(&mut *go_on) {
                 return self.take(ticket, Some(Duration::ZERO)).map(withheld);
             }
         }

@@ -18,8 +18,9 @@ use crate::os::{logs, spare};
 use coscatter_base::{CommitState, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use coscatter_os::shield_locks;
-use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::AtomicU64;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::ThreadId;
@@ -89,10 +90,12 @@ struct Slot {
 #[derive(Default)]
 struct State {
     inbox: Vec<Message>,
+    /// The engine will look at the inbox before it sleeps.
+    is_awake: bool,
     tickets_given: u64,
     /// How many of them had been given when the caller last heard of a failure.
     given_before_failure: u64,
-    slots: HashMap<Ticket, Slot>,
+    slots: BTreeMap<Ticket, Slot>,
     /// The last scatter was large, or was begun behind one that was.
     is_heavy: bool,
     roster: Option<Arc<Roster>>,
@@ -125,6 +128,8 @@ pub(crate) trait Drive: Send + Sync {
 pub(crate) struct RequestQueue {
     engine: OnceLock<Weak<dyn Drive>>,
     state: Monitor<State>,
+    /// For an engine that polls, which would otherwise take the lock all the time.
+    has_messages: AtomicBool,
     /// Where the engine logs.
     logs: tracing::Dispatch,
     waker: Arc<mio::Waker>,
@@ -151,6 +156,7 @@ impl RequestQueue {
         RequestQueue {
             engine,
             state,
+            has_messages: AtomicBool::new(false),
             logs,
             waker,
             process,
@@ -179,7 +185,21 @@ impl RequestQueue {
 
     /// Swaps the waiting messages into `empty`.
     pub fn collect(&self, empty: &mut Vec<Message>) {
-        std::mem::swap(&mut self.lock().inbox, empty);
+        let mut state = self.lock();
+        std::mem::swap(&mut state.inbox, empty);
+        state.is_awake = true;
+        self.has_messages.store(false, Relaxed);
+    }
+
+    pub fn has_messages(&self) -> bool {
+        self.has_messages.load(Relaxed)
+    }
+
+    /// Has the next message wake the engine. False if one is waiting already.
+    pub fn prepare_to_sleep(&self) -> bool {
+        let mut state = self.lock();
+        state.is_awake = false;
+        state.inbox.is_empty()
     }
 
     pub fn set_roster(&self, roster: Arc<Roster>) {
@@ -250,9 +270,10 @@ impl RequestQueue {
         }
         state.inbox.push(message);
         // The engine takes all messages at once, so only the first of them has to wake it.
-        let first = state.inbox.len() == 1;
+        let is_unnoticed = state.inbox.len() == 1 && !state.is_awake;
+        self.has_messages.store(true, Relaxed);
         drop(state);
-        if first && wake == Wake::Now {
+        if is_unnoticed && wake == Wake::Now {
             self.wake_engine();
         }
         Ok(())

@@ -9,10 +9,11 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 impl RequestQueue {
-    /// Makes a request, and sets it going. With `most_open` it counts as an open round, and is refused beyond so many.
+    /// Makes a request. With `most_open` it is set going, counts as an open round, and is refused beyond so many.
+    /// Without, its caller is about to wait for it.
     pub fn begin(&self, most_open: Option<usize>, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         InCallback::check()?;
-        self.submit(most_open, Wake::Now, request)
+        self.submit(most_open, if most_open.is_some() { Wake::Now } else { Wake::WhenWaiting }, request)
     }
 
     /// Waits while only dropped rounds keep another from being begun, and says whether that is over.
@@ -87,20 +88,30 @@ impl RequestQueue {
         if !spare::is_prepared() {
             spare::make_room();
         }
-        if let Some(engine) = self.engine.get().filter(|_| !self.is_forked()).and_then(Weak::upgrade) {
-            if spare::is_prepared() && self.lock().may_drive() {
+        let mut state = self.enter()?;
+        if !state.is_settled(ticket)
+            && let Some(engine) = self.engine.get().and_then(Weak::upgrade)
+        {
+            let may_drive = spare::is_prepared() && state.may_drive();
+            drop(state);
+            if may_drive {
                 engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
             }
             // A caller that wakes now and then, as Python's does, is on no core of its own.
             if began.elapsed() < patience && self.lock().is_first_sleep(ticket) {
                 engine.lend_core();
             }
+            drop(engine);
+            state = self.lock();
         }
-        if !self.enter()?.inbox.is_empty() {
+        if !state.inbox.is_empty() {
+            drop(state);
             self.wake_engine();
+            state = self.lock();
         }
-        let state =
-            self.wait_until(patience.saturating_sub(began.elapsed()), |state| state.is_settled(ticket))?;
+        let state = self
+            .state
+            .wait(state, patience.saturating_sub(began.elapsed()), |state| state.is_settled(ticket));
         if !logs::is_behind(&self.logs) || !state.is_settled(ticket) {
             return Ok(state);
         }
