@@ -85,6 +85,7 @@ impl Job {
                         self.processes.member_info(pid, to).map(|member_info| member_info.incarnation);
                     self.net.send(&mut self.agenda, (pid, to), known, (frame, urgency));
                 }
+                Action::Flush => {}
                 Action::Disconnect(peer) => self.net.disconnect(&mut self.agenda, pid, peer),
                 Action::Post(to, post) => {
                     self.cue(pid, Cue::Post);

@@ -247,6 +247,8 @@ impl Engine {
             has_failed |= matches!(action, Action::Notice(Notice::Answer(_, Answer::Failed(..))));
             match action {
                 Action::Send(to, frame, urgency) => self.net.send(&self.node, to, frame, urgency),
+                Action::Flush if std::mem::take(&mut has_sent) => self.net.flush(&self.node),
+                Action::Flush => {}
                 Action::Disconnect(peer) => self.net.disconnect(peer),
                 Action::Post(to, message) => {
                     for moved in self.moved_seeds.iter_mut().flat_map(|seeds| seeds.beside(to)) {
