@@ -176,7 +176,6 @@ impl<F: Fold> Table for Folded<F> {
             self.states.as_chunks_mut().0.iter_mut().zip(self.touched.words()).enumerate()
         {
             out.set(nth, std::mem::take(touched), states, |state| fold.word(state));
-            *states = [0; 64];
         }
     }
 

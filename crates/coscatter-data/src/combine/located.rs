@@ -146,9 +146,11 @@ impl Table for Winners {
 
     fn finish_dense<T: Element>(&mut self, out: &mut Dense<T>) {
         for (nth, (keys, touched)) in self.keys.chunks_mut(32).zip(self.touched.words()).enumerate() {
-            let words: [[u64; 2]; 32] =
-                std::array::from_fn(|at| self.order.pair(std::mem::take(&mut keys[at])));
-            out.set(nth, std::mem::take(touched), bytemuck::cast_ref::<_, [u64; 64]>(&words), |word| word);
+            let mut words = [0; 64];
+            for at in ones(*touched & 0x5555_5555_5555_5555) {
+                [words[at], words[at + 1]] = self.order.pair(std::mem::take(&mut keys[at / 2]));
+            }
+            out.set(nth, std::mem::take(touched), &mut words, |word| word);
         }
     }
 

@@ -37,22 +37,34 @@ pub(super) struct Dense<'a, T> {
 
 impl<T: Element> Dense<'_, T> {
     /// Sets the `nth` 64 values: to the `word` of their states where `touched` has a one, and to the fill elsewhere.
+    ///
+    /// The states of untouched values are zero, and all are afterwards.
     #[inline(always)]
-    pub fn set<S: Copy>(&mut self, nth: usize, touched: u64, states: &[S; 64], word: impl Fn(S) -> u64) {
-        let Some(values) = self.values.get_mut(64 * nth..).filter(|values| !values.is_empty()) else {
+    pub fn set<S: Pod>(&mut self, nth: usize, touched: u64, states: &mut [S; 64], word: impl Fn(S) -> u64) {
+        let (values, mut last) = (self.values.get_mut(64 * nth..).unwrap_or_default(), None);
+        let count = values.len().min(64);
+        for line in 0..size_of::<T>() {
+            prefetch::<u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line);
+        }
+        let finished = values.first_chunk_mut().unwrap_or_else(|| last.insert([T::zeroed(); 64]));
+        for (value, &state) in finished.iter_mut().zip(&*states) {
+            *value = T::from_word(word(state));
+        }
+        *states = [S::zeroed(); 64];
+        if touched != u64::MAX && self.fill.map(T::to_raw) != [T::from_word(word(S::zeroed())).to_raw(); 2] {
+            let [even, odd] = self.fill;
+            for (at, value) in finished.iter_mut().enumerate() {
+                *value = select_unpredictable(
+                    touched & 1 << at != 0,
+                    *value,
+                    if at % 2 == 0 { even } else { odd },
+                );
+            }
+        }
+        if count == 0 {
             return;
-        };
-        let (count, mut finished) = (values.len().min(64), [T::zeroed(); 64]);
-        for (at, (value, &state)) in finished.iter_mut().zip(states).enumerate() {
-            *value =
-                select_unpredictable(touched >> at & 1 == 1, T::from_word(word(state)), self.fill[at % 2]);
         }
-        (0..size_of_val(&finished) / 64)
-            .for_each(|line| prefetch::<u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line));
-        match values.first_chunk_mut() {
-            Some(whole) => *whole = finished,
-            None => values.copy_from_slice(&finished[..count]),
-        }
+        last.inspect(|last| values.copy_from_slice(&last[..count]));
         self.touched[nth] = touched & u64::MAX >> (64 - count);
     }
 }

@@ -85,6 +85,28 @@ pub(super) fn ones(mut word: u64) -> impl Iterator<Item = usize> {
     })
 }
 
+/// The highest bit of each word.
+#[inline(always)]
+pub(super) fn signs(words: &[u64; 64]) -> u64 {
+    let mut bits = 0;
+    for (nth, &words) in words.as_chunks::<16>().0.iter().enumerate() {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has SSE2.
+        let sixteen = unsafe {
+            use std::arch::x86_64::{__m128i, _mm_movemask_epi8, _mm_packs_epi16, _mm_packs_epi32 as halve};
+            let [a, b, c, d, e, f, g, h]: [__m128i; 8] = bytemuck::cast(words);
+            _mm_movemask_epi8(_mm_packs_epi16(
+                halve(halve(a, b), halve(c, d)),
+                halve(halve(e, f), halve(g, h)),
+            )) as u64
+        };
+        #[cfg(not(target_arch = "x86_64"))]
+        let sixteen = words.iter().rfold(0, |bits, word| bits << 1 | word >> 63);
+        bits |= sixteen << (16 * nth);
+    }
+    bits
+}
+
 /// For each byte, the places of its ones. The rest of its row means nothing.
 pub(super) static ONES: [[u32; 8]; 256] = {
     let (mut table, mut at) = ([[0; 8]; 256], 0);

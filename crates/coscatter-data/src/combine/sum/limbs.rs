@@ -8,6 +8,7 @@
 
 use super::wide::round_to_f32;
 use crate::combine::element::SIGN;
+use crate::combine::touched::signs;
 use coscatter_base::Type;
 
 /// The high limb, and the low one.
@@ -138,9 +139,7 @@ pub(super) fn carry([high, low]: &mut Limbs) -> bool {
 /// A bit for each slot that is touched.
 #[inline(always)]
 pub(super) fn touched(sums: &[Limbs; 64]) -> u64 {
-    let mut bits = 0;
-    for (at, &[_, low]) in sums.iter().enumerate() {
-        bits |= u64::from(low != 0) << at;
-    }
-    bits
+    let mut flags = [0; 64];
+    flags.iter_mut().zip(sums).for_each(|(flag, [_, low])| *flag = -low as u64);
+    signs(&flags)
 }

@@ -31,7 +31,7 @@ use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
 const SLOTS_A_MARKED_WRITE: usize = 8;
 /// The list has room for a term for so many slots.
 const SLOTS_A_LISTED_TERM: usize = 4;
-/// Once one term in so many is listed, and one for so many slots, planes are cheaper than sorting the list.
+/// Once one term in so many is listed, planes are cheaper than sorting the list.
 const WIDENING_RATIO: usize = 32;
 /// A slot's share of the list, and its bits in three bitmaps, rounded up.
 pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
@@ -39,7 +39,7 @@ pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_T
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
     // The span may start anywhere in a digit, and one more digit takes the carries.
     let planes = (span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1;
-    BASE_SLOT_BYTES + planes.min(DIGITS).next_multiple_of(2) * size_of::<i64>()
+    BASE_SLOT_BYTES + planes.clamp(2, DIGITS) * size_of::<i64>()
 }
 
 /// A finite term that is in neither limbs nor planes.
@@ -178,9 +178,8 @@ impl ExactSum {
             *negative |= u64::from(term != f64::INFINITY) << (slot % 64);
             return Ok(());
         }
-        // Planes are rounded 64 slots at a time, so a few writes are better listed, however wide.
-        let room = slots / SLOTS_A_LISTED_TERM;
-        let most = if self.writes <= room { room } else { room.min(self.writes.max(slots) / WIDENING_RATIO) };
+        let most = (self.writes.max(slots / SLOTS_A_MARKED_WRITE) / WIDENING_RATIO)
+            .clamp(2, slots / SLOTS_A_LISTED_TERM);
         if self.list.len() >= most && self.planes.can_open() {
             self.widen()?;
         }
@@ -195,23 +194,30 @@ impl ExactSum {
         Ok(())
     }
 
-    /// Turns the limbs into planes. A slot's first two digits lie where its limbs did.
+    /// Turns the limbs into planes.
     #[cold]
     fn widen(&mut self) -> Result<(), NoMemory> {
         self.mark_all();
-        self.planes.open()?;
-        let (scale, mut slots, mut words) = (self.scale(), [0; 2 * 64], [0; 2 * 64]);
-        for nth in 0..self.planes.slots() / 64 {
-            let mut count = 0;
-            for slot in ones(self.touched.words()[nth]).map(|bit| 64 * nth + bit) {
-                let (sum, lost) = scale.nearest(std::mem::take(&mut self.planes.limbs()[slot]));
-                // Whether a part is zero is a coin toss, so write it anyway and count it or not.
-                for part in [sum, lost] {
-                    (slots[count], words[count]) = (slot as u32, part.to_bits());
-                    count += usize::from(part != 0.0);
-                }
+        let (scale, groups) = (self.scale(), self.planes.slots() / 64);
+        let parts = |limbs| <[f64; 2]>::from(scale.nearest(limbs)).map(f64::to_bits);
+        for (nth, &touched) in self.touched.words().iter().enumerate() {
+            for bit in ones(touched) {
+                parts(self.planes.limbs()[64 * nth + bit])
+                    .into_iter()
+                    .for_each(|word| self.planes.expect(word));
             }
-            self.add_to_planes((&slots[..count], &words[..count]))?;
+        }
+        self.list.iter().for_each(|term| self.planes.expect(term.word));
+        self.planes.open()?;
+        let (mut slots, mut words) = ([[0; 2]; 64], [[0; 2]; 64]);
+        for nth in (0..groups).rev() {
+            let touched = self.touched.words()[nth];
+            for (at, slot) in ones(touched).map(|bit| 64 * nth + bit).enumerate() {
+                (slots[at], words[at]) =
+                    ([slot as u32; 2], parts(std::mem::take(&mut self.planes.limbs()[slot])));
+            }
+            let count = touched.count_ones() as usize;
+            self.add_to_planes((slots[..count].as_flattened(), words[..count].as_flattened()))?;
         }
         self.list.retain(|term| !self.planes.add(term.slot as usize, term.word));
         Ok(())
@@ -275,7 +281,7 @@ impl Table for ExactSum {
 
     fn clear(&mut self) {
         if self.writes > 0 || !self.is_marked {
-            self.planes.clear_all();
+            self.planes.clear(0..self.planes.slots());
             self.touched.words().fill(0);
         }
         self.reset();

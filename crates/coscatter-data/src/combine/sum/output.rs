@@ -3,11 +3,12 @@
 //! Most are only limbs, and leave in bulk. One with listed terms is first gathered in a `Wide`.
 
 use super::limbs::{self, Limbs};
+use super::wide::Wide;
 use super::{ExactSum, Listed};
 use crate::combine::element::{Element, NAN_WORD};
 use crate::combine::run::Run;
 use crate::combine::table::Dense;
-use crate::combine::touched::ones;
+use crate::combine::touched::{ones, signs};
 use coscatter_base::Type;
 use coscatter_os::cpu::at_full_speed;
 use std::mem::take;
@@ -59,14 +60,15 @@ impl ExactSum {
         let (scale, table, mut gathered) = (self.scale(), self.planes.limbs(), [Limbs::default(); 64]);
         gathered.iter_mut().zip(slots).for_each(|(limbs, &slot)| *limbs = take(&mut table[slot as usize]));
         let cut_bits = if self.ty == Type::F32 { f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS } else { 0 };
-        let (main_mask, mut sums, mut losts, mut with_extras) =
-            (u64::MAX << cut_bits, [0.0; 64], [0.0; 64], 0);
+        let (main_mask, mut sums, mut losts, mut flags) =
+            (u64::MAX << cut_bits, [0.0; 64], [0.0; 64], [0; 64]);
         for (at, ((&limbs, sum), lost)) in
             gathered[..slots.len()].iter().zip(&mut sums).zip(&mut losts).enumerate()
         {
             (*sum, *lost) = scale.nearest(limbs);
-            with_extras |= u64::from((*lost != 0.0) | (sum.to_bits() & !main_mask != 0)) << at;
+            flags[at] = u64::from((*lost != 0.0) | (sum.to_bits() & !main_mask != 0)).wrapping_neg();
         }
+        let with_extras = signs(&flags);
         run.words.extend(sums[..slots.len()].iter().map(|sum| sum.to_bits() & main_mask));
         if self.ty == Type::F32 {
             for at in ones(with_extras) {
@@ -95,7 +97,7 @@ impl ExactSum {
         let mut give =
             |word| if run.words.len() == mains { run.words.push(word) } else { run.extra_words.push(word) };
         let others = self.list.iter().rposition(|term| term.slot != slot).map_or(0, |last| last + 1);
-        if let Some(word) = self.infinity(place).or_else(|| self.lone_term(others..self.list.len())) {
+        if let Some(word) = self.infinity(place) {
             give(word);
         } else if self.ty == Type::F64 && !self.planes.is_open() && others == self.list.len() {
             // As in bulk, so that a sum has the same words wherever its run is cut.
@@ -110,7 +112,7 @@ impl ExactSum {
         let fits = run.words.len() + run.extra_words.len() <= max_entries;
         if fits {
             run.extra_slots.resize(run.extra_words.len(), slot);
-            self.planes.clear(place);
+            self.planes.clear(place..place + 1);
             self.list.truncate(others);
             self.infinities
                 .get_mut(place / 64)
@@ -135,24 +137,11 @@ impl ExactSum {
         }
     }
 
-    /// A slot's one `listed` term, if that is all of its sum and a value of its type.
-    #[inline(always)]
-    fn lone_term(&mut self, listed: Range<usize>) -> Option<u64> {
-        let [Listed { slot, word }] = self.list[listed] else { return None };
-        let is_value = if self.ty == Type::F32 {
-            f32::from_word(word).to_word()
-        } else {
-            f64::from_word(word).to_word()
-        } == word;
-        (is_value && !self.planes.is_open() && self.planes.limbs()[slot as usize] == limbs::ZERO_TERM)
-            .then_some(word)
-    }
-
     /// Adds to `wide` a slot's limbs or digits, and its terms in the list.
     #[inline(always)]
     fn gather(&mut self, slot: usize, listed: Range<usize>) {
         if self.planes.is_open() {
-            self.planes.gather(slot, &mut self.wide);
+            self.planes.load(slot, &mut self.wide);
         } else {
             self.scale()
                 .parts(self.planes.limbs()[slot])
@@ -168,11 +157,8 @@ impl ExactSum {
         let (mut first, mut count) = (0, 0);
         while let Some(&Listed { slot, .. }) = self.list.get(first) {
             let end = first + self.list[first..].iter().take_while(|term| term.slot == slot).count();
-            let word = self.lone_term(first..end).unwrap_or_else(|| {
-                self.gather(slot as usize, first..end);
-                self.wide.round(self.ty)
-            });
-            self.list[count] = Listed { slot, word };
+            self.gather(slot as usize, first..end);
+            self.list[count] = Listed { slot, word: self.wide.round(self.ty) };
             (first, count) = (end, count + 1);
         }
         self.list.truncate(count);
@@ -200,13 +186,11 @@ impl ExactSum {
             #[inline(always)]
             move || {
                 if planes.is_open() {
-                    let mut words = words.iter_mut();
-                    for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
-                        let rounded = planes.take_rounded(slots[0] as usize / 64, ty);
-                        slots
-                            .iter()
-                            .zip(&mut words)
-                            .for_each(|(&slot, word)| *word = rounded[slot as usize % 64]);
+                    let mut wide = Wide::ZERO;
+                    for (word, &slot) in words.iter_mut().zip(slots) {
+                        planes.load(slot as usize, &mut wide);
+                        planes.clear(slot as usize..slot as usize + 1);
+                        *word = wide.round(ty);
                     }
                     return;
                 }
@@ -229,9 +213,14 @@ impl ExactSum {
         self.round_listed();
         let scale = self.scale();
         if self.planes.is_open() {
+            let (mut wide, mut words) = (Wide::ZERO, [0; 64]);
             for (nth, &touched) in self.touched.words().iter().enumerate() {
-                let words = if touched == 0 { [0; 64] } else { self.planes.take_rounded(nth, T::TYPE) };
-                out.set(nth, touched, &words, |word| word);
+                for at in ones(touched) {
+                    self.planes.load(64 * nth + at, &mut wide);
+                    words[at] = wide.round(T::TYPE);
+                }
+                out.set(nth, touched, &mut words, |word| word);
+                self.planes.clear(64 * nth..64 * (nth + 1));
             }
         } else {
             for (nth, sums) in self.planes.limbs().as_chunks_mut().0.iter_mut().enumerate() {
@@ -242,7 +231,6 @@ impl ExactSum {
                     #[inline(always)]
                     |limbs| scale.round(limbs, T::TYPE),
                 );
-                sums.fill(Limbs::default());
             }
         }
         self.touched.words().fill(0);

@@ -1,50 +1,35 @@
-//! A fixed-point sum for every slot of a tile, with only the digits that its terms have needed.
+//! A fixed-point sum for every slot of a table, with only the digits that its terms have needed.
 //!
-//! A *plane* holds one digit of all slots, uncarried. Planes are handed out as terms ask for them, so a new
-//! exponent moves nothing, and one stray value costs two planes however far away it lies. They are interleaved in twos.
+//! A *plane* is one digit of all slots, uncarried. A slot's digits lie side by side, so that a term touches one cache line.
+//! They move when a term lies beyond them, which is rare: the next tile begins with the planes of the last.
 
 use super::limbs::Limbs;
-use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Rounding, Wide, digits_of};
+use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Wide, digits_of};
 use crate::combine::table::{NoMemory, table};
 use crate::combine::touched::mark;
 use crate::combine::writes::Writes;
-use coscatter_base::Type;
 use coscatter_os::cpu::prefetch;
 use coscatter_os::memory::{Buffer, Mapping};
 use std::ops::Range;
 
 pub(super) const BATCH: usize = 64;
 
-/// The start of a plane that does not exist. It lies beyond any memory, so a bounds check finds it.
-const ABSENT: usize = usize::MAX / 2;
-
 pub(super) struct Planes {
     slots: usize,
     most_planes: usize,
     /// Room for two planes, and address space for `most_planes` once they have been open.
     memory: Buffer<i64>,
-    /// How many have ever been written.
-    resident_planes: usize,
     is_open: bool,
-    planes: usize,
-    /// Where each digit's plane starts in `memory`.
-    starts: [usize; DIGITS + 2],
-    /// From the lowest digit that has a plane to the highest.
-    places: Range<usize>,
+    /// The places of the digits that a slot has in memory. They never become fewer.
+    held: Range<usize>,
+    /// Those among them that terms have needed. The others are zero.
+    used: Range<usize>,
 }
 
 impl Planes {
     pub fn new(slots: usize, most_planes: usize) -> Result<Planes, NoMemory> {
-        Ok(Planes {
-            slots,
-            most_planes: most_planes.min(DIGITS + 1) / 2 * 2,
-            memory: table(2 * slots)?,
-            resident_planes: 2,
-            is_open: false,
-            planes: 0,
-            starts: [ABSENT; _],
-            places: 0..0,
-        })
+        let (memory, most_planes) = (table(2 * slots)?, most_planes.min(DIGITS));
+        Ok(Planes { slots, most_planes, memory, is_open: false, held: 0..2, used: 0..0 })
     }
 
     pub fn slots(&self) -> usize {
@@ -52,10 +37,10 @@ impl Planes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.resident_planes * self.slots * size_of::<i64>()
+        self.held.len() * self.slots * size_of::<i64>()
     }
 
-    /// The memory of the first two planes.
+    /// The start of their memory, which limbs use while they are closed.
     #[inline(always)]
     pub fn limbs(&mut self) -> &mut [Limbs] {
         &mut self.memory.as_chunks_mut().0[..self.slots]
@@ -70,7 +55,12 @@ impl Planes {
         !self.is_open && self.most_planes > 2
     }
 
-    /// Gets ready for terms. A slot's limbs must be taken out before it gets one.
+    /// Before they open, says that a term will come. Adding it will then move nothing.
+    pub fn expect(&mut self, word: u64) {
+        nonzero_digits(word).for_each(|(place, _)| _ = self.need(place));
+    }
+
+    /// Gets ready for terms. The limbs of a slot, and of all above it, must be taken out before it gets one.
     pub fn open(&mut self) -> Result<(), NoMemory> {
         let len = self.most_planes * self.slots;
         if self.memory.len() < len {
@@ -78,15 +68,39 @@ impl Planes {
             memory[..self.memory.len()].copy_from_slice(&self.memory);
             self.memory = Buffer::Mapped(memory);
         }
-        self.is_open = true;
+        (self.held, self.is_open) = (self.to_hold(), true);
         Ok(())
     }
 
-    /// Frees the planes for limbs, or other digits. All slots must be zero.
+    /// Gives the memory back to the limbs. All slots must be zero.
     pub fn close(&mut self) {
-        if std::mem::take(&mut self.is_open) {
-            (self.planes, self.starts, self.places) = (0, [ABSENT; _], 0..0);
+        (self.used, self.is_open) = (0..0, false);
+    }
+
+    /// The places that are nearest to those held, and include those used.
+    fn to_hold(&self) -> Range<usize> {
+        let len = self.held.len().max(self.used.len());
+        let start = self.held.start.clamp(self.used.end.saturating_sub(len), self.used.start);
+        start..start + len
+    }
+
+    /// Sees to it that there is a plane at `place`, unless they would be too many. Says whether there is.
+    fn need(&mut self, place: usize) -> bool {
+        let before = if self.used.is_empty() { place..place } else { self.used.clone() };
+        let used = before.start.min(place)..before.end.max(place + 1);
+        if used.len() > self.most_planes || place >= DIGITS {
+            return false;
         }
+        self.used = used;
+        if self.is_open && !self.held.contains(&place) {
+            let (old, new, mut digits) = (self.held.clone(), self.to_hold(), [0; 2 * DIGITS]);
+            for slot in (0..self.slots).rev() {
+                digits[old.clone()].copy_from_slice(&self.memory[slot * old.len()..][..old.len()]);
+                self.memory[slot * new.len()..][..new.len()].copy_from_slice(&digits[new.clone()]);
+            }
+            self.held = new;
+        }
+        true
     }
 
     /// Adds and marks up to [`BATCH`] writes. Returns a bit for each that it left for [`add`](Self::add).
@@ -95,28 +109,31 @@ impl Planes {
     #[inline(always)]
     pub fn add_batch(&mut self, writes: impl Writes, touched: &mut [u64]) -> u64 {
         let (count, mask, memory) = (writes.len().min(BATCH), self.slots - 1, &mut self.memory[..]);
-        let (mut words, mut slots, mut places, mut digits) =
-            ([0; BATCH], [0; BATCH], [0; BATCH], [[0; BATCH]; 2]);
+        let (stride, first, used) = (self.held.len(), self.held.start, self.used.clone());
+        let (mut words, mut indices, mut digits) = ([0; BATCH], [0; BATCH], [[0; BATCH]; 2]);
+        let touched = &mut touched[..=mask / 64];
         for at in 0..count {
-            (slots[at], words[at]) = (writes.get(at).0 & mask, writes.get(at).1);
+            let (slot, word) = writes.get(at);
+            (indices[at], words[at]) = ((slot & mask) * stride, word);
+            mark(touched, slot & mask);
         }
-        for at in 0..BATCH {
-            (places[at], [digits[0][at], digits[1][at]]) = digits_of(words[at]);
-            places[at] = if f64::from_bits(words[at]).is_finite() { places[at] } else { DIGITS };
-        }
-        let mut indices = [[0; 2]; BATCH];
         for at in 0..count {
-            indices[at] =
-                [self.starts[places[at]] + 2 * slots[at], self.starts[places[at] + 1] + 2 * slots[at]];
-            indices[at].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
-            mark(touched, slots[at]);
+            let (place, [lower, upper]) = digits_of(words[at]);
+            let place = if words[at] << 1 == 0 { used.start } else { place };
+            let fits = (place as i64 >= used.start as i64) & (place as i64 + 1 < used.end as i64);
+            let fits = fits & f64::from_bits(words[at]).is_finite();
+            // An index beyond the memory, which the bounds check finds.
+            indices[at] = if fits { indices[at] + place - first } else { memory.len() };
+            (digits[0][at], digits[1][at]) = (lower, upper);
         }
+        indices[..count].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
         let mut left = 0;
-        for (at, &[lower, upper]) in indices[..count].iter().enumerate() {
-            if let (Some(a), Some(b)) = (memory.get(lower), memory.get(upper))
-                && let (Some(a), Some(b)) = (a.checked_add(digits[0][at]), b.checked_add(digits[1][at]))
+        for (at, &index) in indices[..count].iter().enumerate() {
+            if let Some([lower, upper]) = memory.get_mut(index..index + 2)
+                && let (Some(a), Some(b)) =
+                    (lower.checked_add(digits[0][at]), upper.checked_add(digits[1][at]))
             {
-                (memory[lower], memory[upper]) = (a, b);
+                (*lower, *upper) = (a, b);
             } else {
                 left |= 1 << at;
             }
@@ -126,80 +143,58 @@ impl Planes {
 
     /// Adds a term that is not special, unless it needs a plane too many. Says whether it did.
     pub fn add(&mut self, slot: usize, word: u64) -> bool {
-        let (place, digits) = digits_of(word);
-        let needed =
-            [(place, digits[0]), (place + 1, digits[1])].into_iter().filter(|&(_, digit)| digit != 0);
-        let fits = needed.clone().all(|(place, digit)| self.make_room(slot, place, digit));
+        let fits = nonzero_digits(word).all(|(place, digit)| self.make_room(slot, place, digit));
         if fits {
-            needed.for_each(|(place, digit)| self.memory[self.starts[place] + 2 * slot] += digit);
+            nonzero_digits(word).for_each(|(place, digit)| *self.digit(slot, place) += digit);
         }
         fits
     }
 
+    fn digit(&mut self, slot: usize, place: usize) -> &mut i64 {
+        &mut self.memory[slot * self.held.len() + place - self.held.start]
+    }
+
     /// Sees to it that `digit` can be added at `place`, by a new plane or by a carry. The sum stays the same.
     fn make_room(&mut self, slot: usize, place: usize, digit: i64) -> bool {
-        if self.starts[place] == ABSENT {
-            if self.planes == self.most_planes || place == DIGITS {
-                return false;
-            }
-            let others = if self.planes == 0 { place..place } else { self.places.clone() };
-            self.places = others.start.min(place)..others.end.max(place + 1);
-            self.starts[place] = self.planes / 2 * 2 * self.slots + self.planes % 2;
-            self.planes += 1;
-            self.resident_planes = self.resident_planes.max(self.planes.next_multiple_of(2));
+        if !self.need(place) {
+            return false;
         }
-        let at = self.starts[place] + 2 * slot;
-        if self.memory[at].checked_add(digit).is_none() {
-            let carry = self.memory[at] >> DIGIT_BITS;
-            if !self.make_room(slot, place + 1, carry) {
+        let old = *self.digit(slot, place);
+        if old.checked_add(digit).is_none() {
+            if !self.make_room(slot, place + 1, old >> DIGIT_BITS) {
                 return false;
             }
-            self.memory[self.starts[place + 1] + 2 * slot] += carry;
-            self.memory[at] &= DIGIT_MASK;
+            *self.digit(slot, place + 1) += old >> DIGIT_BITS;
+            *self.digit(slot, place) = old & DIGIT_MASK;
         }
         true
     }
 
-    /// Adds a slot's sum to `wide`.
+    /// Gives a slot's sum to `wide`, which is zero.
     #[inline(always)]
-    pub fn gather(&self, slot: usize, wide: &mut Wide) {
-        if self.planes > 0 {
-            let digit = |start: &usize| self.memory.get(start + 2 * slot).copied().unwrap_or(0);
-            wide.add_digits(self.places.clone(), self.starts[self.places.clone()].iter().map(digit));
-        }
+    pub fn load(&self, slot: usize, wide: &mut Wide) {
+        wide.load(
+            self.used.start,
+            &self.memory[self.start(slot) + self.used.start - self.held.start..][..self.used.len()],
+        );
     }
 
-    /// Clears the `nth` 64 slots, and returns the words of their sums, rounded once.
+    /// Where a slot's limbs or digits start.
     #[inline(always)]
-    pub fn take_rounded(&mut self, nth: usize, ty: Type) -> [u64; 64] {
-        let mut rounding = Rounding::<64>::from(self.places.start);
-        for start in &self.starts[self.places.clone()] {
-            let pairs =
-                self.memory.as_chunks::<2>().0.get(start / 2 + 64 * nth..).and_then(<[_]>::first_chunk::<64>);
-            let mut digits = [0; 64];
-            for (digit, pair) in digits.iter_mut().zip(pairs.unwrap_or(&[[0; 2]; 64])) {
-                *digit = if start % 2 == 0 { pair[0] } else { pair[1] };
-            }
-            rounding.push(&digits);
-        }
-        self.clear_range(64 * nth, 64);
-        rounding.words(ty)
+    fn start(&self, slot: usize) -> usize {
+        slot * if self.is_open { self.held.len() } else { 2 }
     }
 
-    /// Clears the limbs or digits of `count` slots.
+    /// Clears the limbs or digits of some slots.
     #[inline(always)]
-    fn clear_range(&mut self, first: usize, count: usize) {
-        for pair in 0..self.planes.div_ceil(2).max(1) {
-            self.memory[2 * (pair * self.slots + first)..][..2 * count].fill(0);
-        }
+    pub fn clear(&mut self, slots: Range<usize>) {
+        let range = self.start(slots.start)..self.start(slots.end);
+        self.memory[range].fill(0);
     }
+}
 
-    #[inline(always)]
-    pub fn clear(&mut self, slot: usize) {
-        self.clear_range(slot, 1);
-    }
-
-    pub fn clear_all(&mut self) {
-        self.clear_range(0, self.slots);
-    }
+/// A term's digits with their places. A remainder's lower digit may lie below those of all the caller's terms, but then it is zero.
+fn nonzero_digits(word: u64) -> impl Iterator<Item = (usize, i64)> {
+    let (place, digits) = digits_of(word);
+    (place..).zip(digits).filter(|&(_, digit)| digit != 0)
 }

@@ -6,7 +6,6 @@
 use crate::combine::element::{Element, FRACTION, NAN_WORD, SIGN};
 use coscatter_base::Type;
 use std::hint::select_unpredictable as select;
-use std::ops::Range;
 
 /// Any double lies in two digits, and an `i64` takes 127 of them before it must carry.
 pub(super) const DIGIT_BITS: usize = 56;
@@ -42,81 +41,6 @@ pub(super) fn digits_of(word: u64) -> (usize, [i64; 2]) {
     (place as usize, digits.map(|digit| (digit ^ sign) - sign))
 }
 
-/// Rounds `N` numbers side by side, without branches. It is given their uncarried digits, lowest first.
-///
-/// Carrying makes each digit at most half the base in size. Then the highest two that count have 55 bits
-/// or more, and all below them matter only by their sign, which is that of the highest that is not zero.
-pub(super) struct Rounding<const N: usize> {
-    place: i64,
-    carry: [i64; N],
-    /// Twice the last digit, plus the sign of what lies below it.
-    tail: [i64; N],
-    /// The highest digit that is not zero, its place, and the tail below it.
-    top: [i64; N],
-    top_place: [i64; N],
-    top_tail: [i64; N],
-}
-
-impl<const N: usize> Rounding<N> {
-    #[inline(always)]
-    pub fn from(lowest_place: usize) -> Self {
-        let zero = [0; N];
-        Rounding {
-            place: lowest_place as i64,
-            carry: zero,
-            tail: zero,
-            top: zero,
-            top_place: zero,
-            top_tail: zero,
-        }
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, uncarried: &[i64; N]) {
-        const HALF: i64 = 1 << (DIGIT_BITS - 1);
-        for (at, uncarried) in uncarried.iter().enumerate() {
-            let biased = (uncarried & DIGIT_MASK) + self.carry[at] + HALF;
-            let (digit, tail) = ((biased & DIGIT_MASK) - HALF, self.tail[at]);
-            self.carry[at] = (uncarried >> DIGIT_BITS) + (biased >> DIGIT_BITS);
-            self.top[at] = select(digit != 0, digit, self.top[at]);
-            self.top_place[at] = select(digit != 0, self.place, self.top_place[at]);
-            self.top_tail[at] = select(digit != 0, tail, self.top_tail[at]);
-            self.tail[at] = 2 * digit + tail.signum();
-        }
-        self.place += 1;
-    }
-
-    /// The words of the nearest values of `ty`.
-    #[inline(always)]
-    pub fn words(mut self, ty: Type) -> [u64; N] {
-        const TAIL_BITS: u64 = DIGIT_BITS as u64 + 1;
-        self.push(&[0; N]);
-        let mut words = [0; N];
-        for (at, word) in words.iter_mut().enumerate() {
-            let (top, sign) = (self.top[at], self.top[at] as u64 & SIGN);
-            let tail = select(top < 0, -self.top_tail[at], self.top_tail[at]);
-            // The magnitude is `high * 2^57 + low`. If `high` is zero, `low` still has 56 bits.
-            let (high, low) =
-                ((top.abs() + (tail >> TAIL_BITS)) as u64, tail as u64 & ((1 << TAIL_BITS) - 1));
-            let dropped = u64::from(64 - high.leading_zeros());
-            let leading = high << (TAIL_BITS - dropped) << 7 | (low << 7) >> dropped;
-            let sticky = u64::from((low << 7) & ((1 << dropped) - 1) != 0);
-            let zeros = u64::from((leading | 1).leading_zeros());
-            let leading = leading << zeros | sticky;
-            // The bit at which the leading 53 end. Below zero, the sum is a subnormal and exact.
-            let bit = (self.top_place[at] - 1) * DIGIT_BITS as i64 + 3 + dropped as i64 - zeros as i64;
-            let toward_zero = double(leading >> 11 >> (-bit).clamp(0, 63), bit.clamp(0, 2046) as usize);
-            let toward_zero = select(bit > 2045, f64::INFINITY.to_bits(), toward_zero);
-            let rest = select(bit > 2045, 0, leading & 0x7ff);
-            // A carry out of the fraction raises the exponent, up to infinity, just as it should.
-            let nearest = sign | (toward_zero + u64::from(rest + (toward_zero & 1) > 0x400));
-            let nearest = if ty == Type::F32 { round_to_f32(sign | toward_zero, rest != 0) } else { nearest };
-            *word = select(top == 0, 0, nearest);
-        }
-        words
-    }
-}
-
 /// The word of the `f32` nearest to a sum, from the double next to it on zero's side.
 ///
 /// Rounding to the nearest double first could land on a tie between two `f32` that the sum itself is
@@ -132,38 +56,88 @@ fn double(digits: u64, bit: usize) -> u64 {
     ((bit as u64) << 52) + digits
 }
 
-/// One sum, gathered from wherever its parts lie. Rounding or splitting it leaves zero, ready for the next.
+/// One sum on its way out. Rounding or splitting it leaves zero, ready for the next.
+///
+/// Invariant: no digit is more than half the base in size. So the highest that is not zero and the next have 55 bits
+/// or more, and all below them matter to rounding only by their sign, which is that of the highest that is not zero.
 pub(super) struct Wide {
-    /// Lowest first, with room for a term's upper digit and two more of carries.
-    digits: [i128; DIGITS + 3],
-    /// All digits outside are zero.
-    used: Range<usize>,
+    /// Each lies one above its place, so that the lowest has a zero below it.
+    digits: [i64; 64],
+    /// A bit for each digit that is not zero. The others may hold anything.
+    nonzero: u64,
 }
 
 impl Wide {
-    const UNUSED: Range<usize> = Range { start: DIGITS, end: 0 };
-    pub const ZERO: Wide = Wide { digits: [0; _], used: Wide::UNUSED };
+    pub const ZERO: Wide = Wide { digits: [0; _], nonzero: 0 };
 
+    #[inline(always)]
+    fn get(&self, at: usize) -> i64 {
+        select(self.nonzero >> at & 1 == 1, self.digits[at % 64], 0)
+    }
+
+    /// Sets a digit that was zero to what it can hold of `uncarried + carry`, and returns the carry for the next.
+    #[inline(always)]
+    fn set(&mut self, at: usize, uncarried: i64, carry: i64) -> i64 {
+        const HALF: i64 = 1 << (DIGIT_BITS - 1);
+        let biased = (uncarried & DIGIT_MASK) + HALF + carry;
+        let digit = (biased & DIGIT_MASK) - HALF;
+        (self.digits[at % 64], self.nonzero) = (digit, self.nonzero | u64::from(digit != 0) << at);
+        (uncarried >> DIGIT_BITS) + (biased >> DIGIT_BITS)
+    }
+
+    /// Replaces zero with the uncarried `digits` from `place` on.
+    #[inline(always)]
+    pub fn load(&mut self, place: usize, digits: &[i64]) {
+        let mut carry = 0;
+        for (at, &digit) in (place + 1..).zip(digits) {
+            carry = self.set(at, digit, carry);
+        }
+        self.set(place + 1 + digits.len(), 0, carry);
+    }
+
+    /// Adds a term that is not special.
     pub fn add(&mut self, word: u64) {
-        if word << 1 != 0 {
-            let (place, digits) = digits_of(word);
-            self.add_digits(place..place + 2, digits.into_iter());
+        let (place, digits) = digits_of(word);
+        for (mut at, mut carry) in (place + 1..).zip(digits) {
+            while carry != 0 {
+                let digit = self.get(at);
+                self.nonzero &= !(1 << at);
+                (carry, at) = (self.set(at, digit, carry), at + 1);
+            }
         }
     }
 
+    /// Removes the two highest digits of a sum that is not zero. Gives the number that they make, and where the lower one lay.
     #[inline(always)]
-    pub fn add_digits(&mut self, places: Range<usize>, digits: impl Iterator<Item = i64>) {
-        self.used = self.used.start.min(places.start)..self.used.end.max(places.end);
-        self.digits[places].iter_mut().zip(digits).for_each(|(sum, digit)| *sum += i128::from(digit));
+    fn take_top(&mut self) -> (i128, usize) {
+        let lower = (self.nonzero | 2).ilog2() as usize - 1;
+        let top = (i128::from(self.digits[lower + 1]) << DIGIT_BITS) + i128::from(self.get(lower));
+        self.nonzero &= (1 << lower) - 1;
+        (top, lower)
     }
 
     /// The word of the sum, rounded once to the nearest value of `ty`.
+    #[inline(always)]
     pub fn round(&mut self, ty: Type) -> u64 {
-        let (sign, places, magnitude) = self.take();
-        let signed = |&digit: &u64| if sign == 0 { digit as i64 } else { -(digit as i64) };
-        let mut rounding = Rounding::from(places.start);
-        magnitude[places].iter().for_each(|digit| rounding.push(&[signed(digit)]));
-        rounding.words(ty)[0]
+        if self.nonzero == 0 {
+            return 0;
+        }
+        let (top, lower) = self.take_top();
+        let below = self.get((self.nonzero | 1).ilog2() as usize).signum();
+        let (sign, size) = ((top >> 64) as u64 & SIGN, (2 * top + i128::from(below)).unsigned_abs());
+        let shifted = size << (size.leading_zeros() % 128);
+        let leading = (shifted >> 64) as u64 | u64::from(shifted as u64 != 0);
+        // The bit at which the leading 53 end. Below zero, the sum is a subnormal and exact.
+        let bit = (lower as i64 - 1) * DIGIT_BITS as i64 + (127 - 53) - i64::from(size.leading_zeros());
+        let (toward_zero, rest) = match bit {
+            0..2046 => (double(leading >> 11, bit as usize), leading & 0x7ff),
+            ..0 => (leading >> 11 >> -bit, 0),
+            _ => (f64::INFINITY.to_bits(), 0),
+        };
+        self.nonzero = 0;
+        // A carry out of the fraction raises the exponent, up to infinity, just as it should.
+        let nearest = sign | (toward_zero + u64::from(rest + (toward_zero & 1) > 0x400));
+        if ty == Type::F32 { round_to_f32(sign | toward_zero, rest != 0) } else { nearest }
     }
 
     /// Gives `each` at least one word and at most [`MOST_WORDS`], largest first, which add up to the sum.
@@ -171,53 +145,34 @@ impl Wide {
     /// The first that is a number has at most `main_bits` significant bits.
     #[inline(always)]
     pub fn split(&mut self, main_bits: usize, mut each: impl FnMut(u64)) {
-        let (sign, mut places, mut rest) = self.take();
-        let (mut bits, mut any) = (main_bits, false);
-        // Only forged overflow words reach further.
-        places.end = places.end.min(DIGITS);
-        rest[DIGITS] = 0;
-        while let Some(top) = places.clone().rfind(|&place| rest[place] != 0) {
-            places.end = top + 1;
-            let len = top * DIGIT_BITS + 64 - rest[top].leading_zeros() as usize;
-            let mut take_from = |bit: usize| {
-                let (place, shift) = (bit / DIGIT_BITS, bit % DIGIT_BITS);
-                let taken =
-                    std::mem::take(&mut rest[place + 1]) << (DIGIT_BITS - shift) | rest[place] >> shift;
-                rest[place] &= (1 << shift) - 1;
-                taken
-            };
-            if len > OVERFLOW_BIT {
-                let half = usize::from(len > OVERFLOW_BIT + OVERFLOW_WIDTH);
-                let payload = take_from(OVERFLOW_BIT + half * OVERFLOW_WIDTH) & PAYLOAD;
-                each(sign | NAN_WORD | (half as u64) << OVERFLOW_WIDTH | payload);
-            } else {
-                let (bit, cut) = (len.saturating_sub(53), len.saturating_sub(bits));
-                each(sign | double(take_from(cut) << (cut - bit), bit));
-                bits = 53;
-            }
-            any = true;
-        }
-        if !any {
+        let mut bits = main_bits;
+        if self.nonzero == 0 {
             each(0);
         }
-    }
-
-    /// The sign bit, the places in use and the carried digits of the magnitude.
-    #[inline(always)]
-    fn take(&mut self) -> (u64, Range<usize>, [u64; DIGITS + 3]) {
-        let used = std::mem::replace(&mut self.used, Wide::UNUSED);
-        let (places, mut magnitude, mut carry) = (used.start.min(used.end)..used.end + 2, [0; _], 0);
-        for place in places.clone() {
-            carry += std::mem::take(&mut self.digits[place]);
-            magnitude[place] = (carry as i64 & DIGIT_MASK) as u64;
-            carry >>= DIGIT_BITS;
+        while self.nonzero != 0 {
+            let (top, lower) = self.take_top();
+            let (sign, size) = ((top >> 64) as u64 & SIGN, top.unsigned_abs());
+            let len = lower * DIGIT_BITS + 128 - size.leading_zeros() as usize - DIGIT_BITS;
+            let (bit, half) = (len.saturating_sub(53), usize::from(len > OVERFLOW_BIT + OVERFLOW_WIDTH));
+            // Only forged overflow words reach beyond the second half.
+            let cut = if len > OVERFLOW_BIT {
+                bit.max(OVERFLOW_BIT + half * OVERFLOW_WIDTH)
+            } else {
+                len.saturating_sub(bits)
+            };
+            let shift = cut + DIGIT_BITS - lower * DIGIT_BITS;
+            let (taken, rest) = ((size >> shift) as u64, (size & ((1 << shift) - 1)) as i128);
+            if len > OVERFLOW_BIT {
+                each(sign | NAN_WORD | (half as u64) << OVERFLOW_WIDTH | taken & PAYLOAD);
+            } else {
+                each(sign | double(taken << (cut - bit), bit));
+                bits = 53;
+            }
+            let rest = select(sign == 0, rest, -rest);
+            let carry = self.set(lower, rest as i64 & DIGIT_MASK, 0);
+            let upper = (rest >> DIGIT_BITS) as i64 + carry;
+            (self.digits[lower + 1], self.nonzero) =
+                (upper, self.nonzero | u64::from(upper != 0) << (lower + 1));
         }
-        // What is left is 0, or -1 for a negative sum, whose two's complement is then undone.
-        let (negative, mut carry) = (carry as u64, carry as u64 & 1);
-        for digit in &mut magnitude[places.clone()] {
-            carry += (*digit ^ negative) & DIGIT_MASK as u64;
-            (*digit, carry) = (carry & DIGIT_MASK as u64, carry >> DIGIT_BITS);
-        }
-        (negative & SIGN, places, magnitude)
     }
 }
