@@ -1,204 +1,174 @@
 //! The two parts of a Rice-coded column, written and read a batch at a time, in loops that vectorise.
+//!
+//! Short codes go eight at a time, as the bytes of one word.
 
-use super::bits::{Burst, CUT_SHORT, Reader, STEP, mask};
+use super::bits::{Burst, Number, Reader, STEP, mask};
+use super::vectorised;
 use crate::combine::touched::ONES;
 use coscatter_base::Malformed;
-use coscatter_os::cpu::Simd;
 
 /// Numbers at a time: few enough for the stack and the first-level cache.
 pub(super) const BATCH: usize = 256;
 
-/// Codes and their lengths in bits.
-struct Codes<const N: usize> {
-    codes: [u64; N],
-    lens: [u64; N],
-}
+const EACH_BYTE: u64 = u64::MAX / 0xff;
+/// The lower byte of every two, the lower two of every four, and the lower four.
+const LOWER: [u64; 3] = [0x00ff_00ff_00ff_00ff, 0x0000_ffff_0000_ffff, 0xffff_ffff];
 
-impl<const N: usize> Codes<N> {
-    const EMPTY: Self = Codes { codes: [0; N], lens: [0; N] };
-
-    /// Sets the first `count` to `pair`'s two codes joined. One that is longer than a word keeps only its length.
-    #[inline(always)]
-    fn join(&mut self, count: usize, pair: impl Fn(usize) -> [(u64, u64); 2]) {
-        for at in 0..count.min(N) {
-            let [(first, first_len), (second, second_len)] = pair(at);
-            (self.codes[at], self.lens[at]) = (first | second << (first_len % 64), first_len + second_len);
+/// Writes the code and length that `join` makes of the `byte` of each of eight numbers, or where that is too long, each `alone`.
+#[inline(always)]
+fn write_short<N: Number>(
+    burst: &mut Burst,
+    numbers: &[N],
+    (byte, join): (impl Fn(N) -> u8, impl Fn(u64) -> (u64, u64)),
+    alone: impl Fn(&mut Burst, u64),
+) {
+    let (mut bytes, mut codes, mut lens) = ([[0; 8]; BATCH / 8], [0; BATCH / 8], [0; BATCH / 8]);
+    for numbers in numbers.chunks(BATCH) {
+        let (groups, rest) = numbers.as_chunks::<8>();
+        for (place, &number) in bytes.as_flattened_mut().iter_mut().zip(numbers) {
+            *place = byte(number);
         }
-    }
-
-    #[inline(always)]
-    fn pair(&self, at: usize) -> [(u64, u64); 2] {
-        [(self.codes[2 * at], self.lens[2 * at]), (self.codes[2 * at + 1], self.lens[2 * at + 1])]
-    }
-}
-
-pub(super) struct Scratch {
-    words: [u64; BATCH],
-    twos: Codes<{ BATCH / 2 }>,
-    fours: Codes<{ BATCH / 4 }>,
-    eights: Codes<{ BATCH / 8 }>,
-}
-
-impl Scratch {
-    pub const EMPTY: Scratch =
-        Scratch { words: [0; _], twos: Codes::EMPTY, fours: Codes::EMPTY, eights: Codes::EMPTY };
-
-    /// Writes each number's `code`, eight in one step where they fit, and by `alone` where they don't.
-    #[inline(always)]
-    fn write_short(
-        &mut self,
-        burst: &mut Burst,
-        numbers: &[u64],
-        code: impl Fn(u64) -> (u64, u64),
-        alone: impl Fn(&mut Burst, u64),
-    ) {
-        let ((groups, rest), pairs) = (numbers.as_chunks::<8>(), numbers.as_chunks::<2>().0);
-        self.twos.join(
-            pairs.len(),
-            #[inline(always)]
-            |at| [code(pairs[at][0]), code(pairs[at][1])],
-        );
-        self.fours.join(
-            2 * groups.len(),
-            #[inline(always)]
-            |at| self.twos.pair(at),
-        );
-        self.eights.join(
-            groups.len(),
-            #[inline(always)]
-            |at| self.fours.pair(at),
-        );
-        for ((group, &joined), &len) in groups.iter().zip(&self.eights.codes).zip(&self.eights.lens) {
+        for at in 0..groups.len() {
+            (codes[at], lens[at]) = join(u64::from_le_bytes(bytes[at]));
+        }
+        for ((group, &code), &len) in groups.iter().zip(&codes).zip(&lens) {
             if len <= STEP.into() {
-                burst.put_short(joined, len as u32);
-            } else {
-                for &number in group {
-                    alone(burst, number);
-                }
+                burst.put_short(code, len as u32);
+                continue;
+            }
+            for &number in group {
+                alone(burst, number.into());
             }
         }
         for &number in rest {
-            alone(burst, number);
+            alone(burst, number.into());
         }
     }
 }
 
 /// Writes the low `bits` of each number.
 #[inline(always)]
-pub(super) fn write_lows(burst: &mut Burst, numbers: &[u64], bits: u32, scratch: &mut Scratch) {
+pub(super) fn write_lows<N: Number>(burst: &mut Burst, numbers: &[N], bits: u32) {
     let mask = mask(bits);
+    let join = |mut word: u64| {
+        for (step, lower) in LOWER.into_iter().enumerate() {
+            word = word & lower | (word & !lower) >> ((8 - bits) << step);
+        }
+        (word, 8 * u64::from(bits))
+    };
     match bits {
-        ..8 => scratch.write_short(
+        0 => {}
+        1..8 => write_short(
             burst,
             numbers,
-            |number| (number & mask, bits.into()),
+            (|number: N| number.into() as u8 & mask as u8, join),
             #[inline(always)]
             |burst, number| burst.put_short(number & mask, bits),
         ),
-        8..=STEP => burst.put_all(numbers, bits, &mut scratch.words),
-        _ => {
-            for number in numbers {
-                burst.put(number & mask, bits);
-            }
-        }
+        _ => burst.put_all(numbers, bits),
     }
 }
 
 /// Writes in unary what lies above the `low_bits` of each number.
 #[inline(always)]
-pub(super) fn write_unary(burst: &mut Burst, numbers: &[u64], low_bits: u32, scratch: &mut Scratch) {
-    let code = |number: u64| (1 << ((number >> low_bits) % 64), (number >> low_bits) + 1);
-    scratch.write_short(
+pub(super) fn write_unary<N: Number>(burst: &mut Burst, numbers: &[N], low_bits: u32) {
+    #[inline(always)]
+    fn join(bytes: u64) -> (u64, u64) {
+        let (mut code, mut len) = (0, 0);
+        for at in 0..8 {
+            len += bytes >> (8 * at) & 0xff;
+            code |= (1u64 << at).wrapping_shl(len as u32);
+        }
+        (code, len + 8)
+    }
+    write_short(
         burst,
         numbers,
-        code,
+        // The column's shape keeps the sum of these below eight for each number.
+        (|number: N| ((number >> low_bits).into() as u32).min(0xff) as u8, join),
         #[inline(always)]
         |burst, number| burst.unary(number >> low_bits),
     );
 }
 
-/// Reads `bits` for each number.
+/// Reads `bits` for each of up to [`BATCH`] numbers.
 #[inline(always)]
-pub(super) fn read_lows(simd: Simd, input: &mut Reader, numbers: &mut [u64], bits: u32) {
-    // Eight numbers take whole bytes, so all groups have them at the same places. Each may look at 64 bytes.
-    let ((bytes, first_bit), mask) = (input.rest(), mask(bits));
-    let places: [u64; 8] = std::array::from_fn(|nth| u64::from(first_bit + nth as u32 * bits));
-    let (mut done, mut at) = (0, 0);
-    for group in numbers.as_chunks_mut::<8>().0 {
-        let Some(window) = bytes[at..].first_chunk::<64>().filter(|_| bits <= STEP) else { break };
-        let word = |byte: u64| u64::from_le(bytemuck::pod_read_unaligned(&window[byte as usize..][..8]));
-        match simd {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: `with_simd` names only a set that the processor has.
-            Simd::Avx512 => *group = unsafe { words_at(window, places) },
-            _ if bits < 8 => {
-                group.iter_mut().zip(places).for_each(|(number, place)| *number = word(0) >> place)
+pub(super) fn read_lows<N: Number>(input: &mut Reader, numbers: &mut [N], bits: u32) {
+    let mut rest = *input;
+    input.skip(numbers.len() as u64 * u64::from(bits));
+    if bits < 8 {
+        let (mut words, count) = ([0; BATCH / 8], numbers.len().div_ceil(8));
+        for word in &mut words[..count] {
+            *word = rest.get(8 * bits);
+        }
+        for word in &mut words[..count] {
+            for (step, lower) in LOWER.into_iter().enumerate().rev() {
+                let kept = (lower & !(lower << 1)) * mask(bits << step);
+                *word = *word & kept | (*word & !kept) << ((8 - bits) << step);
             }
-            _ => group
-                .iter_mut()
-                .zip(places)
-                .for_each(|(number, place)| *number = word((place / 8).min(56)) >> (place % 8)),
+            *word = word.to_le();
         }
-        group.iter_mut().for_each(|number| *number &= mask);
-        (done, at) = (done + 8, at + bits as usize);
+        for (number, &byte) in numbers.iter_mut().zip(bytemuck::bytes_of(&words)) {
+            *number = N::cut(byte.into());
+        }
+        return;
     }
-    input.skip(8 * at as u64);
-    for number in &mut numbers[done..] {
-        *number = input.get(bits);
+    let groups =
+        if bits <= STEP { vectorised!(unpack(rest.rest().0, rest.rest().1, numbers, bits)) } else { 0 };
+    rest.skip(8 * groups as u64 * u64::from(bits));
+    for number in &mut numbers[8 * groups..] {
+        *number = N::cut(rest.get(bits));
     }
 }
 
-/// The 64 bits of `window` from each of eight `places` on.
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f")]
-#[inline]
-fn words_at(window: &[u8; 64], places: [u64; 8]) -> [u64; 8] {
-    use bytemuck::cast;
-    use std::arch::x86_64::{
-        _mm512_or_si512, _mm512_permutexvar_epi64, _mm512_sllv_epi64, _mm512_srlv_epi64,
-    };
-    let word =
-        |next: u64| _mm512_permutexvar_epi64(cast(places.map(|place| place / 64 + next)), cast(*window));
-    let (down, up) = (cast(places.map(|place| place % 64)), cast(places.map(|place| 64 - place % 64)));
-    cast(_mm512_or_si512(_mm512_srlv_epi64(word(0), down), _mm512_sllv_epi64(word(1), up)))
-}
-
-/// Reads unary codes. A table takes a byte at a time, which avoids both a step and a branch for each code.
-pub(super) struct UnaryReader<'a> {
-    bytes: &'a [u8],
-    at: usize,
-    /// The bits of the next byte that belong to the codes.
-    unread: u8,
-    /// The bit at which the next code starts, and then the bit after each of `found` codes.
-    ends: [u32; BATCH + 16],
-    found: usize,
-}
-
-impl<'a> UnaryReader<'a> {
-    pub fn new(input: &Reader<'a>) -> Self {
-        let (bytes, start) = input.rest();
-        let bytes = &bytes[..bytes.len().min(u32::MAX as usize / 8 - 1)];
-        UnaryReader { bytes, at: 0, unread: u8::MAX << start, ends: [start; _], found: 0 }
+/// For each byte, the places of its ones, in the bytes of a word.
+static PLACES: [u64; 256] = {
+    let (mut table, mut at) = ([0; 256], 0);
+    while at < 256 * 8 {
+        table[at / 8] |= (ONES[at / 8][at % 8] as u64) << (at % 8 * 8);
+        at += 1;
     }
+    table
+};
 
-    /// Puts a code above the `low_bits` of each number. Returns the bits that the codes took.
-    #[inline(always)]
-    pub fn add_to(&mut self, numbers: &mut [u64], low_bits: u32) -> Result<u64, Malformed> {
-        let (count, mut found, mut at, mut unread) =
-            (numbers.len().min(BATCH), self.found, self.at, self.unread);
-        while found < count {
-            let byte =
-                usize::from(self.bytes.get(at).ok_or(CUT_SHORT)? & std::mem::replace(&mut unread, u8::MAX));
-            self.ends[found + 1..found + 9]
-                .copy_from_slice(&ONES[byte].map(|place| 8 * at as u32 + 1 + place));
-            (found, at) = (found + byte.count_ones() as usize, at + 1);
+/// Puts a unary code above the `low_bits` of each of up to [`BATCH`] numbers.
+///
+/// A table takes a byte at a time, which avoids both a step and a branch for each code. While no word is all zeros,
+/// the codes are short, and it is enough to know where each ends modulo 256.
+#[inline(always)]
+pub(super) fn read_unary<N: Number>(
+    input: &mut Reader,
+    numbers: &mut [N],
+    low_bits: u32,
+) -> Result<(), Malformed> {
+    let ((bytes, first_bit), mut ends, mut found) = (input.rest(), [0u8; BATCH + 80], 0);
+    let passed = bytes.first().map_or(0, |&byte| (u64::from(byte) & mask(first_bit)).count_ones() as usize);
+    for (nth, word) in bytes.as_chunks::<8>().0.iter().enumerate() {
+        if found >= passed + numbers.len() || *word == [0; 8] {
+            break;
         }
-        for ((number, start), end) in numbers.iter_mut().zip(&self.ends).zip(&self.ends[1..]) {
-            *number |= u64::from(end.wrapping_sub(*start).wrapping_sub(1)).wrapping_shl(low_bits);
+        let (ends, mut more) = (&mut ends[found + 1..][..64], 0);
+        let mut first = (nth as u64 % 4 * 64) * EACH_BYTE;
+        for &byte in word {
+            ends[more..more + 8].copy_from_slice(&(PLACES[usize::from(byte)] + first).to_le_bytes());
+            (more, first) = (more + byte.count_ones() as usize, first.wrapping_add(8 * EACH_BYTE));
         }
-        let bits = self.ends[count] - self.ends[0];
-        self.ends.copy_within(count..count + 8, 0);
-        (self.found, self.at, self.unread) = (found - count, at, unread);
-        Ok(bits.into())
+        found += more;
     }
+    ends[passed] = (first_bit as u8).wrapping_sub(1);
+    let (short, rest) = numbers.split_at_mut(found.saturating_sub(passed).min(numbers.len()));
+    let (mut highs, mut zeros) = ([0u8; BATCH], 0u16);
+    for ((high, start), end) in highs[..short.len()].iter_mut().zip(&ends[passed..]).zip(&ends[passed + 1..])
+    {
+        *high = end.wrapping_sub(*start).wrapping_sub(1);
+        zeros = zeros.wrapping_add((*high).into());
+    }
+    for (number, &high) in short.iter_mut().zip(&highs) {
+        *number = *number | N::cut(high.into()) << low_bits;
+    }
+    input.skip(u64::from(zeros) + short.len() as u64);
+    for number in rest {
+        *number = *number | N::cut(input.unary()?) << low_bits;
+    }
+    Ok(())
 }

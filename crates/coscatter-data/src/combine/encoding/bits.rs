@@ -1,11 +1,38 @@
 //! Streams of bits, lowest first.
 
+use super::vectorised;
 use coscatter_base::Malformed;
+use std::ops::{BitOr, Shl, Shr};
 
 /// The most bits that one unaligned 8-byte access can move, wherever they start.
 pub(super) const STEP: u32 = 56;
 
-pub(super) const CUT_SHORT: Malformed = Malformed("a run is cut short");
+/// Eight numbers of up to [`STEP`] bits are read or written within so many bytes, as the compiler can see.
+pub(super) const WINDOW_BYTES: usize = 72;
+
+const CUT_SHORT: Malformed = Malformed("a run is cut short");
+
+/// What a column holds. Vectors take twice as many of 32 bits.
+pub(super) trait Number:
+    Copy + Into<u64> + Shl<u32, Output = Self> + Shr<u32, Output = Self> + BitOr<Output = Self>
+{
+    /// The low bits of a word.
+    fn cut(word: u64) -> Self;
+}
+
+impl Number for u32 {
+    #[inline(always)]
+    fn cut(word: u64) -> u32 {
+        word as u32
+    }
+}
+
+impl Number for u64 {
+    #[inline(always)]
+    fn cut(word: u64) -> u64 {
+        word
+    }
+}
 
 /// The number of bits up to the highest one set.
 #[inline(always)]
@@ -46,7 +73,7 @@ impl<'a> Writer<'a> {
     #[inline(always)]
     pub fn burst(&mut self, most_bits: u64, write: impl FnOnce(&mut Burst)) {
         let at = self.out.len() - usize::from(self.used != 0);
-        self.out.resize(self.out.len() + most_bits.div_ceil(8) as usize + 8, 0);
+        self.out.resize(self.out.len() + most_bits.div_ceil(8) as usize + WINDOW_BYTES, 0);
         let mut burst = Burst { pending: self.out[at].into(), used: self.used, at, bytes: self.out };
         write(&mut burst);
         let Burst { at, used, .. } = burst;
@@ -56,7 +83,11 @@ impl<'a> Writer<'a> {
 
     /// Writes a value that fits in `bits`.
     pub fn put(&mut self, value: u64, bits: u32) {
-        self.burst(bits.into(), |burst| burst.put(value, bits));
+        let pending = self.out.pop_if(|_| self.used != 0).unwrap_or(0);
+        let end = self.out.len() + (self.used + bits).div_ceil(8) as usize;
+        self.out.extend_from_slice(&(u128::from(value) << self.used | u128::from(pending)).to_le_bytes());
+        self.out.truncate(end);
+        self.used = (self.used + bits) % 8;
     }
 
     /// Writes any value, small ones in few bits: Elias's delta code, with zero as one bit.
@@ -101,26 +132,19 @@ impl Burst<'_> {
         }
     }
 
-    /// Writes the low `bits` of each number, from 8 to [`STEP`]. `words` is scratch, and as long.
-    ///
-    /// A number fills a byte at least, so each store needs only its own number and the one before. Vectors
-    /// prepare them all, and no store waits for another.
+    /// Writes the low `bits` of each number, which are 8 or more.
     #[inline(always)]
-    pub fn put_all(&mut self, numbers: &[u64], bits: u32, words: &mut [u64]) {
-        let ([first, later @ ..], [first_word, later_words @ ..]) = (numbers, &mut *words) else { return };
-        let (mask, bits, mut bit) = (mask(bits), u64::from(bits), u64::from(self.used));
-        *first_word = self.pending | (first & mask) << bit;
-        for ((word, number), before) in later_words.iter_mut().zip(later).zip(numbers) {
-            bit += bits;
-            *word = (number & mask) << (bit % 8) | (before & mask) >> (bits - bit % 8);
+    pub fn put_all(&mut self, numbers: &[impl Number], bits: u32) {
+        let (Some(&first), mask, mut rest) = (numbers.first(), mask(bits), numbers) else { return };
+        self.put(first.into() & mask, bits);
+        if bits <= STEP {
+            let groups = vectorised!(pack(numbers, bits, &mut self.bytes[self.at..], self.used));
+            (rest, self.at) = (&numbers[8 * groups..], self.at + groups * bits as usize);
+            self.pending = (rest[0].into() & mask) >> (bits - self.used);
         }
-        let (bytes, mut bit) = (&mut self.bytes[self.at..], self.used as usize);
-        for word in &words[..numbers.len()] {
-            bytes[bit / 8..bit / 8 + 8].copy_from_slice(&word.to_le_bytes());
-            bit += bits as usize;
+        for &number in &rest[1..] {
+            self.put(number.into() & mask, bits);
         }
-        (self.at, self.used) = (self.at + bit / 8, bit as u32 % 8);
-        self.pending = (numbers[numbers.len() - 1] & mask) >> (bits - u64::from(self.used));
     }
 
     /// Writes that many zeros, then a one.
@@ -183,6 +207,17 @@ impl<'a> Reader<'a> {
         }
         self.skip(bits.into());
         word & mask(bits)
+    }
+
+    /// Reads what [`Burst::unary`] wrote.
+    pub fn unary(&mut self) -> Result<u64, Malformed> {
+        let start = self.at_bit;
+        while self.peek() == 0 {
+            self.skip(STEP.into());
+            self.check()?;
+        }
+        self.skip(u64::from(self.peek().trailing_zeros()) + 1);
+        Ok(self.at_bit - start - 1)
     }
 
     /// The bytes from the one that holds the next bit, and how many bits of that have been read.

@@ -4,10 +4,10 @@
 //! Kept apart like that, neither part makes the decoder wait for the number before. The width follows
 //! from the mean, which bounds the unary part as a whole, so an outlier needs no escape code.
 
-use super::batch::{self, BATCH, UnaryReader};
-use super::bits::{Reader, Writer, mask, unzigzag, width, zigzag};
+use super::batch::{self, BATCH};
+use super::bits::{Number, Reader, Writer, unzigzag, width, zigzag};
 use coscatter_base::Malformed;
-use coscatter_os::cpu::{at_full_speed, with_simd};
+use coscatter_os::cpu::at_full_speed;
 
 /// How a column is written.
 struct Shape {
@@ -41,63 +41,61 @@ fn fraction_lost(mean: f64, shift: u32) -> f64 {
 
 /// Writes the numbers, but not how many they are.
 #[inline(always)]
-pub(super) fn write(out: &mut Writer, numbers: impl ExactSizeIterator<Item = u64>) {
+pub(super) fn write<N: Number>(out: &mut Writer, numbers: impl ExactSizeIterator<Item = N>) {
     // Unlike `collect`, this loop is sure to be compiled with the caller's vector instructions.
-    let mut listed = vec![0; numbers.len()];
-    listed.iter_mut().zip(numbers).for_each(|(place, number)| *place = number);
+    let (mut listed, mut wrapped_sum, mut high_sum, mut any) =
+        (vec![N::cut(0); numbers.len()], 0u64, 0, N::cut(0));
+    for (place, number) in listed.iter_mut().zip(numbers) {
+        (*place, any) = (number, any | number);
+        (wrapped_sum, high_sum) = (wrapped_sum.wrapping_add(number.into()), high_sum + (number.into() >> 32));
+    }
+    // Summing the high halves apart makes this exact, and unlike a 128-bit sum it vectorises.
+    let sum = (u128::from(high_sum) << 32) + u128::from(wrapped_sum.wrapping_sub(high_sum << 32));
     if !listed.is_empty() {
-        at_full_speed(
-            #[inline(always)]
-            || write_listed(out, &listed),
-        );
+        write_listed(out, &listed, Shape::choose(listed.len() as u64, sum, width(any.into())));
     }
 }
 
-#[inline(always)]
-fn write_listed(out: &mut Writer, numbers: &[u64]) {
-    // Summing the halves apart is exact, and unlike a 128-bit sum it vectorises.
-    let (count, mut low_sum, mut high_sum, mut any) = (numbers.len() as u64, 0, 0, 0);
-    for number in numbers {
-        (low_sum, high_sum, any) = (low_sum + (number & mask(32)), high_sum + (number >> 32), any | number);
-    }
-    let Shape { low_bits, unary_bits } =
-        Shape::choose(count, (u128::from(high_sum) << 32) + u128::from(low_sum), width(any));
+#[inline(never)]
+fn write_listed<N: Number>(out: &mut Writer, numbers: &[N], Shape { low_bits, unary_bits }: Shape) {
     out.put(u64::from(low_bits) << 1 | u64::from(unary_bits != 0), 8);
-    let mut scratch = batch::Scratch::EMPTY;
-    out.burst(
-        count * u64::from(low_bits) + unary_bits,
+    at_full_speed(
         #[inline(always)]
-        |burst| {
-            for numbers in numbers.chunks(BATCH).filter(|_| low_bits != 0) {
-                batch::write_lows(burst, numbers, low_bits, &mut scratch);
-            }
-            for numbers in numbers.chunks(BATCH).filter(|_| unary_bits != 0) {
-                batch::write_unary(burst, numbers, low_bits, &mut scratch);
-            }
+        move || {
+            out.burst(
+                numbers.len() as u64 * u64::from(low_bits) + unary_bits,
+                #[inline(always)]
+                |burst| {
+                    batch::write_lows(burst, numbers, low_bits);
+                    if unary_bits != 0 {
+                        batch::write_unary(burst, numbers, low_bits);
+                    }
+                },
+            )
         },
     );
 }
 
 /// Fills `numbers`.
-pub(super) fn read(input: &mut Reader, numbers: &mut [u64]) -> Result<(), Malformed> {
+#[inline(never)]
+pub(super) fn read<N: Number>(input: &mut Reader, numbers: &mut [N]) -> Result<(), Malformed> {
     if numbers.is_empty() {
         return Ok(());
     }
     let (has_unary, low_bits) = (input.get(1) == 1, input.get(7) as u32);
-    if low_bits + u32::from(has_unary) > 64 {
-        return Err(Malformed("a column is wider than a word"));
+    if low_bits + u32::from(has_unary) > 8 * size_of::<N>() as u32 {
+        return Err(Malformed("a column is wider than its numbers"));
     }
     let mut lows = *input;
     input.skip(numbers.len() as u64 * u64::from(low_bits));
     input.check()?;
-    let mut highs = UnaryReader::new(input);
-    with_simd(
+    at_full_speed(
         #[inline(always)]
-        |simd| {
+        move || {
             for numbers in numbers.chunks_mut(BATCH) {
-                batch::read_lows(simd, &mut lows, numbers, low_bits);
+                batch::read_lows(&mut lows, numbers, low_bits);
                 if has_unary {
-                    input.skip(highs.add_to(numbers, low_bits)?);
+                    batch::read_unary(input, numbers, low_bits)?;
                 }
             }
             Ok(())

@@ -19,17 +19,20 @@ fn digits(word: u64) -> u32 {
 pub(super) fn write(out: &mut Writer, run: &Run) {
     // Each extra names its main entry by index, since indices lie closer together than slots.
     let count = run.extra_words.len();
-    let (mut steps, mut depths) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    let mut index = 0;
-    for (&slot, &word) in run.extra_slots.iter().zip(&run.extra_words) {
-        let step = count_below(&run.slots[index..], slot);
-        index += step;
-        steps.push(step as u64);
-        depths.push(exponent(run.words[index]) - exponent(word));
+    let (mut indices, mut index) = (vec![0; count + 1], 0);
+    for (place, &slot) in indices[1..].iter_mut().zip(&run.extra_slots) {
+        // Searches of all slots have no branch, and do not wait for each other.
+        index = match 8 * count < run.slots.len() {
+            true => run.slots.partition_point(|&other| other < slot),
+            false => index + count_below(&run.slots[index..], slot),
+        };
+        *place = index as u32;
     }
-    column::write(out, steps.into_iter());
-    column::write_signed(out, depths.into_iter());
-    column::write(out, run.extra_words.iter().map(|&word| digits(word).into()));
+    let depth = |(&index, &word): (&u32, &u64)| exponent(run.words[index as usize]) - exponent(word);
+    let depths = Vec::from_iter(indices[1..].iter().zip(&run.extra_words).map(depth));
+    column::write(out, indices.iter().zip(&indices[1..]).map(|(a, b)| b - a));
+    column::write_signed(out, depths.iter().copied());
+    column::write(out, run.extra_words.iter().map(|&word| digits(word)));
     out.burst(
         52 * run.extra_words.len() as u64,
         #[inline(always)]
@@ -50,8 +53,14 @@ fn count_below(slots: &[u32], slot: u32) -> usize {
     if slots.len() > 1 && slots[1] >= slot {
         return usize::from(slots[0] < slot);
     }
-    let passed = 16 * slots.as_chunks::<16>().0.iter().take_while(|chunk| chunk[15] < slot).count();
-    passed + slots[passed..].iter().take(16).filter(|&&other| other < slot).count()
+    let mut passed = 0;
+    while let Some(eight) = slots[passed..].first_chunk::<8>() {
+        if eight[7] >= slot {
+            return passed + eight.iter().map(|&other| u32::from(other < slot)).sum::<u32>() as usize;
+        }
+        passed += 8;
+    }
+    passed + slots[passed..].partition_point(|&other| other < slot)
 }
 
 /// Fills the run's extras, which have their length already, from its main entries and `input`.

@@ -7,7 +7,7 @@
 use super::bits::{Reader, Writer, mask, unzigzag, width, zigzag};
 use super::{column, positions};
 use crate::combine::element::SIGN;
-use crate::combine::touched::ones;
+use crate::combine::touched::{ones, signs};
 use coscatter_base::Malformed;
 
 /// A pivot is sent to this many bits of the magnitudes' spread. More would not shorten the column.
@@ -50,7 +50,7 @@ pub(super) fn write(out: &mut Writer, words: &[u64]) {
 #[inline(always)]
 pub(super) fn read(input: &mut Reader, words: &mut [u64]) -> Result<(), Malformed> {
     let mut zeros = vec![0; input.number(words.len() as u64)? as usize];
-    positions::read(input, &mut zeros, words)?;
+    positions::read(input, &mut zeros)?;
     if zeros.last().is_some_and(|&last| last as usize >= words.len()) {
         return Err(Malformed("a zero lies outside its run"));
     }
@@ -138,10 +138,9 @@ pub(super) fn write_signs(out: &mut Writer, words: &[u64]) {
         words.len() as u64,
         #[inline(always)]
         |burst| {
-            for chunk in words.chunks(32) {
-                let signs = chunk.iter().enumerate().fold(0, |signs, (at, word)| signs | word >> 63 << at);
-                burst.put_short(signs, chunk.len() as u32);
-            }
+            let (chunks, rest) = words.as_chunks();
+            chunks.iter().for_each(|chunk| burst.put(signs(chunk), 64));
+            burst.put(rest.iter().rfold(0, |signs, word| signs << 1 | word >> 63), rest.len() as u32);
         },
     );
 }

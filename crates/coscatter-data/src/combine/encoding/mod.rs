@@ -10,6 +10,8 @@ mod extras;
 mod floats;
 mod integers;
 mod positions;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use super::run::Run;
 use bits::{Reader, Writer};
@@ -18,6 +20,19 @@ use coscatter_os::cpu::at_full_speed;
 
 /// Even a constant run is padded to a bit an entry, so that a few bytes cannot claim a lot of memory.
 const MOST_ENTRIES_A_BYTE: usize = 8;
+
+/// Has a kernel of `x86` do what it can, if the processor has AVX2. Gives the groups of eight that it has done.
+macro_rules! vectorised {
+    ($kernel:ident($($argument:expr),*)) => {
+        match coscatter_os::cpu::Simd::current() {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: the processor has the current set, and all but the plain one include AVX2.
+            simd if simd >= coscatter_os::cpu::Simd::Avx2 => unsafe { super::x86::$kernel($($argument),*) },
+            _ => 0usize,
+        }
+    };
+}
+use vectorised;
 
 impl Run {
     /// Appends the compact form, which is at most 14 bytes an entry, plus 64.
@@ -90,7 +105,7 @@ fn read(bytes: &[u8], run: &mut Run, ty: Type, slots: Option<&[u16]>) -> Result<
     resize(&mut run.extra_slots, extras)?;
     resize(&mut run.extra_words, extras)?;
     match slots.map(|slots| slots.get(..run.slots.len())) {
-        None => positions::read(input, &mut run.slots, &mut run.words)?,
+        None => positions::read(input, &mut run.slots)?,
         Some(Some(known)) => run.slots.iter_mut().zip(known).for_each(|(slot, &known)| *slot = known.into()),
         Some(None) => return Err(Malformed("a run has more values than slots")),
     }
