@@ -11,10 +11,14 @@ pub enum DiskRequest {
     Save(Bytes),
     /// Add a record to a block that is being written. An error shows when the block is sealed.
     Append(BlockId, Bytes),
+    /// Write the records that a block has been given, so that they take no memory. This syncs nothing.
+    Flush(BlockId),
     /// Make the block durable. Until then, a restart does not find it.
     Seal(BlockId),
     /// Read a [`Batch`] of a sealed block's records, verified, from the one with this number on.
     Load(BlockId, u64),
+    /// The same, for a batch of that record alone.
+    LoadOne(BlockId, u64),
     /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
@@ -72,6 +76,8 @@ pub struct Batch {
 pub enum DiskReply {
     /// Answers [`DiskRequest::Save`].
     Saved(Result<(), String>),
+    /// Answers [`DiskRequest::Flush`].
+    Flushed(BlockId, Result<(), String>),
     /// Answers [`DiskRequest::Seal`].
     Sealed(BlockId, Result<(), String>),
     /// Answers [`DiskRequest::Load`]. After an error, the block is set aside.

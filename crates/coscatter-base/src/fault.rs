@@ -104,7 +104,7 @@ impl BadInput {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Field {
-    /// They differ in whether they scatter, gather or close.
+    /// They differ in whether they scatter, gather, close or take a checkpoint, or in the rounds that it names.
     Call,
     Operation,
     Type,

@@ -78,6 +78,8 @@ pub enum Bug {
     HastyAnswer,
     /// Patterns that remember different rounds pass for the same.
     StalePattern,
+    /// A rank votes for a checkpoint before its block and copies are synced.
+    CheckpointBeforeSync,
 }
 
 impl Bug {
@@ -323,6 +325,22 @@ impl JobConfig {
     /// The most values in a batch of a read. Two are in hand at once, of 12 bytes a value, with room to grow.
     pub fn read_batch_values(&self) -> usize {
         (self.share(1) / 40).min(1 << 20)
+    }
+
+    /// The size of a checkpoint's records.
+    pub fn checkpoint_record_bytes(&self) -> usize {
+        (self.share(1) / 8).clamp(256, crate::SHORT_BATCH_BYTES)
+    }
+
+    /// How many of its own a rank may have on their way to the disks, and as many of its primaries'.
+    /// They take the room of entries in transit, since such a round has none.
+    pub fn checkpoint_window(&self) -> u64 {
+        (self.share(1) / self.checkpoint_record_bytes()).clamp(4, 64) as u64
+    }
+
+    /// How many a rank may be restoring. It may be repairing as many, and serving twice as many. They come out of the slack.
+    pub fn restore_window(&self) -> u64 {
+        self.checkpoint_window() / 2
     }
 
     /// The most memory that a rank with `primaries` primaries uses, if no round has blocks larger than `layout`'s.

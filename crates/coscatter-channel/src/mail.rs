@@ -21,6 +21,8 @@ pub enum Topic {
     Survey(EpochId, Round),
     /// The last part is a digest of the call and the routes.
     Exchange(EpochId, Round, [u8; 8]),
+    /// A round that is a checkpoint.
+    Checkpoint(EpochId, Round),
 }
 
 impl Topic {

@@ -8,5 +8,5 @@ mod blocks;
 pub mod node;
 pub mod wire;
 
-pub use blocks::Label;
+pub use blocks::{CheckpointIndex, Extent, Label};
 pub use node::Node;

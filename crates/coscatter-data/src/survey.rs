@@ -3,7 +3,7 @@
 use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
 use crate::plan::{Exponents, Finishes, Sample, Summary};
-use coscatter_base::{Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
+use coscatter_base::{CheckpointSpec, Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ pub enum Intent {
     Close,
     /// A gather of this kind.
     Gather(Spec),
+    /// A checkpoint of this kind.
+    Checkpoint(CheckpointSpec),
 }
 
 impl Intent {
@@ -27,6 +29,7 @@ impl Intent {
             Intent::Scatter(_) => "scatter",
             Intent::Gather(_) => "gather",
             Intent::Close => "close",
+            Intent::Checkpoint(_) => "checkpoint",
         };
         name.to_owned()
     }
@@ -157,6 +160,7 @@ impl Report {
         let difference = match (odd.intent, most.intent) {
             (Intent::Scatter(its), Intent::Scatter(others))
             | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
+            (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
             _ => None,
         };
         let (field, [its, others]) =

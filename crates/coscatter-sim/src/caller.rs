@@ -1,10 +1,12 @@
 //! A program on one rank. It counts rounds for itself, as promise 6 says that it can.
 
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
+use crate::checkpoints::{Terms, is_checkpoint};
 use crate::gathering::{GatherLoan, Output};
 use crate::judge::{Judge, Question, Submission};
 use crate::on_demand::{Alarm, OnDemand};
 use crate::patterns::Patterns;
+use crate::restores::Restore;
 use crate::scenario::{FaultMix, Habits, Scenario};
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
@@ -42,6 +44,7 @@ struct Open {
 enum Errand {
     Read(Question),
     Open(Record),
+    Restore(Restore),
 }
 
 #[derive(Default)]
@@ -107,11 +110,15 @@ impl Caller {
             }
             _ if !judge.checks_answers() => {}
             (_, Some(Errand::Read(question)), answer) => judge.read(&question, &answer)?,
+            (_, Some(Errand::Restore(restore)), answer) => {
+                restore.answered(judge, answer)?.into_iter().for_each(|next| self.ask_for(next))
+            }
             (_, Some(Errand::Open(asked)), Answer::Committed { record, block, .. }) if asked == record => {
                 judge.block(rank, &record, block.as_deref())?
             }
             (_, Some(Errand::Open(asked)), Answer::Expired(_))
-                if self.commit_state.has_expired(asked.round) => {}
+                if self.commit_state.has_expired(asked.round)
+                    && !self.commit_state.keeps(asked.block(rank)) => {}
             (_, _, answer) => bail!("rank {rank} did not expect {answer:?} for {ticket:?}"),
         }
         Ok(())
@@ -162,6 +169,10 @@ impl Caller {
             (Call::Close, Submission::Close)
         } else if blunder == Some(0) {
             (Call::Refuse(BadInput::Refused { why: "a null pointer".into() }), Submission::BadInput)
+        } else if is_checkpoint(around.scenario, round)
+            && around.judge.checkpoints.until.is_none_or(|it| round <= it)
+        {
+            self.checkpoint(around, blunders, receipt.clone())
         } else if is_gather && !scatters_instead {
             let lent = (receipt.clone(), output.insert(Output::default()).clone());
             self.gather((around.scenario, &around.judge.shape(round), round), rng, blunder, lent)
@@ -209,6 +220,15 @@ impl Caller {
             behind: None,
         });
         self.next = round.next();
+    }
+
+    fn checkpoint(&self, around: &mut Surroundings, blunders: bool, receipt: Arc<()>) -> (Call, Submission) {
+        let (rng, terms) = (&mut around.agenda.rng, around.judge.checkpoints.terms.entry(self.next));
+        let mut terms = terms.or_insert_with(|| Terms::draw(rng, &self.commit_state)).clone();
+        let mut items = terms.draw_items(rng, around.scenario);
+        let (is_bad, items) = (blunders && terms.blunder(rng, &mut items), Arc::<[u8]>::from(items));
+        let call = terms.call(items.clone(), receipt);
+        (call, if is_bad { Submission::BadInput } else { Submission::Checkpoint(terms, items) })
     }
 
     fn make_on_demand(&self, around: &mut Surroundings, loan: Loan, layout: &Layout) -> OnDemand {
@@ -351,17 +371,35 @@ impl Caller {
         if habits.dawdle && rng.one_in(8 * size) {
             time += rng.up_to(3 * around.scenario.timeout);
         }
+        let fault_mix = around.scenario.fault_mix;
+        let must_reach =
+            fault_mix == FaultMix::Mild || (fault_mix == FaultMix::Single && around.scenario.is_stored());
         if habits.read
             && self.errands.len() < 4
             && !self.commit_state.kept().is_empty()
             && rng.one_in(size.isqrt())
         {
-            let (record, fault_mix) = (rng.pick(self.commit_state.kept()), around.scenario.fault_mix);
-            let must_reach =
-                fault_mix == FaultMix::Mild || (fault_mix == FaultMix::Single && around.scenario.is_stored());
+            let record = rng.pick(&Vec::from_iter(self.commit_state.readable().copied()));
             self.read(rng, around.judge, record, must_reach);
         }
+        let may_restore = self.commit_state.checkpoint().is_some() && !around.judge.checkpoints.is_audited;
+        if may_restore && self.errands.len() < 4 && rng.one_in(size.isqrt()) {
+            self.restore(rng, around.judge, must_reach);
+        }
         self.compute(around.agenda, time);
+    }
+
+    /// Restores some items of the last checkpoint, if there is one, as another thread would.
+    pub fn restore(&mut self, rng: &mut Rng, judge: &Judge, must_reach: bool) {
+        if let Some(checkpoint) = self.commit_state.checkpoint() {
+            self.ask_for(Restore::draw(rng, judge, (self.rank, checkpoint), must_reach));
+        }
+    }
+
+    fn ask_for(&mut self, restore: Restore) {
+        let ticket = self.ticket();
+        self.requests.push(restore.request(ticket));
+        self.errands.insert(ticket, Errand::Restore(restore));
     }
 
     /// Opens a kept round and reads some of its cells, as another thread would.

@@ -92,7 +92,13 @@ impl Disk {
     pub fn next_is_slow(&self) -> bool {
         !matches!(
             self.queue.front(),
-            Some(DiskRequest::Append(..) | DiskRequest::Remove(_) | DiskRequest::Load(_, 1..))
+            Some(
+                DiskRequest::Append(..)
+                    | DiskRequest::Flush(_)
+                    | DiskRequest::Remove(_)
+                    | DiskRequest::Load(_, 1..)
+                    | DiskRequest::LoadOne(_, 1..)
+            )
         )
     }
 
@@ -106,6 +112,10 @@ impl Disk {
                 draft.take_if(|_| !sound);
                 draft.iter_mut().for_each(|records| records.push(record.clone()));
                 None
+            }
+            DiskRequest::Flush(id) => {
+                let has_failed = matches!(self.drafts.get(&id), Some(None));
+                Some(DiskReply::Flushed(id, if has_failed { Err(error()) } else { Ok(()) }))
             }
             DiskRequest::Remove(id) => {
                 self.drafts.remove(&id);
@@ -143,7 +153,19 @@ impl Disk {
                 }
                 Some(DiskReply::Saved(if failing { Err(error()) } else { Ok(()) }))
             }
-            DiskRequest::Load(id, _) if !sound && rng.one_in(8) => Some(DiskReply::NotNow(id, error())),
+            DiskRequest::Load(id, _) | DiskRequest::LoadOne(id, _) if !sound && rng.one_in(8) => {
+                Some(DiskReply::NotNow(id, error()))
+            }
+            DiskRequest::LoadOne(id, number) => {
+                let one = |all: &Rc<[Bytes]>| Batch {
+                    records: Vec::from_iter(all.get(number as usize).cloned()),
+                    total: all.len() as u64,
+                };
+                Some(DiskReply::Loaded(
+                    id,
+                    self.image.sealed.get(&id).filter(|_| !failing).map(one).ok_or_else(error),
+                ))
+            }
             DiskRequest::Load(id, first) => {
                 // Blocks here are small, so each disk has a number of batches and not a size.
                 let batch = |all: &Rc<[Bytes]>| {

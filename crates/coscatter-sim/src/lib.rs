@@ -6,6 +6,7 @@
 
 mod agenda;
 mod caller;
+mod checkpoints;
 mod disk;
 mod gathering;
 mod grids;
@@ -16,6 +17,7 @@ mod nemesis;
 mod net;
 mod on_demand;
 mod patterns;
+mod restores;
 mod scenario;
 pub mod scenarios;
 mod spin;
@@ -49,6 +51,10 @@ pub struct Report {
     pub commits: u64,
     /// The gathers among them.
     pub gathers: u64,
+    /// The checkpoints among them.
+    pub checkpoints: u64,
+    /// The records that restores were given.
+    pub restored: u64,
     /// The rounds that failed.
     pub failures: u64,
     /// Which of [`RARE_PATHS`] a committed round took.
@@ -82,6 +88,8 @@ fn run_scenario(scenario: Scenario, trace: u8) -> Report {
         faults: nemesis.struck.into(),
         commits: job.judge.commits,
         gathers: job.judge.gathers,
+        checkpoints: job.judge.checkpoints.taken.len() as u64,
+        restored: job.judge.checkpoints.restored,
         failures: job.judge.failures,
         took: job.judge.took,
         time,

@@ -44,6 +44,9 @@ struct Args {
     /// Makes most rounds of every job gathers
     #[arg(long)]
     gathers: bool,
+    /// Has every job take checkpoints, and restore from them
+    #[arg(long)]
+    checkpoints: bool,
     /// Gives most rounds a grid layout
     #[arg(long)]
     grids: bool,
@@ -135,6 +138,7 @@ fn options(args: &Args) -> Options {
         grids,
         more_operations,
         patterns,
+        checkpoints: args.checkpoints,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,
         moves: args.moves,
@@ -181,6 +185,7 @@ struct Totals {
     faults: u64,
     commits: u64,
     gathers: u64,
+    checkpoints: u64,
     failures: u64,
     hours: f64,
     took: [u64; RARE_PATHS.len()],
@@ -196,6 +201,7 @@ impl Totals {
         self.faults += report.faults;
         self.commits += report.commits;
         self.gathers += report.gathers;
+        self.checkpoints += report.checkpoints;
         self.failures += report.failures;
         self.hours += report.time.as_secs_f64() / 3600.0;
     }
@@ -205,12 +211,12 @@ impl Totals {
     }
 
     fn print(&self) {
-        let Totals { endings, failed, faults, commits, gathers, failures, hours, took } = self;
+        let Totals { endings, failed, faults, commits, gathers, checkpoints, failures, hours, took } = self;
         let paths: Vec<String> =
             took.iter().zip(RARE_PATHS).map(|(jobs, path)| format!("{path} in {jobs}")).collect();
         println!("jobs committed rounds with {}", paths.join(", "));
         println!(
-            "{hours:.1} simulated hours, {faults} faults, {commits} rounds committed ({gathers} gathers) and {failures} refused"
+            "{hours:.1} simulated hours, {faults} faults, {commits} rounds committed ({gathers} gathers, {checkpoints} checkpoints) and {failures} refused"
         );
         let [closed, lost, beyond] =
             [Ending::Closed, Ending::LogLost, Ending::BeyondPromises].map(|it| endings[it as usize]);

@@ -53,6 +53,8 @@ pub struct Options {
     pub beyond_budget: bool,
     /// Whether gathers are mixed with the scatters. No seed chooses this itself.
     pub gathers: bool,
+    /// Whether checkpoints are taken and restored. The job is then stored. No seed chooses this itself.
+    pub checkpoints: bool,
     /// Whether most rounds have a grid layout. No seed chooses this itself.
     pub grids: bool,
     /// Whether the rounds are of and, xor, minloc and maxloc. No seed chooses this itself.
@@ -137,6 +139,8 @@ pub struct Scenario {
     pub inputs: Inputs,
     /// How many rounds in a hundred are gathers.
     pub gather_percent: u64,
+    /// How many are checkpoints instead.
+    pub checkpoint_percent: u64,
     pub grids: bool,
     pub more_operations: bool,
     pub has_patterns: bool,
@@ -168,7 +172,10 @@ impl Scenario {
         let large =
             options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
         let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
-        let job_config = job_config(rng, size as u32, heavy);
+        let mut job_config = job_config(rng, size as u32, heavy);
+        if options.checkpoints {
+            job_config.durability = Durability::Stored;
+        }
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
         let mut seeds = vec![rng.pick(&[0, 0, places[size / 2], places[size - 1]])];
         seeds.extend(Some(rng.pick(&places)).filter(|other| *other != seeds[0] && rng.one_in(3)));
@@ -185,6 +192,11 @@ impl Scenario {
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
             inputs: Inputs::Any,
             gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
+            checkpoint_percent: if options.checkpoints {
+                [8, 20, 50][(mix(seed ^ 1) % 3) as usize]
+            } else {
+                0
+            },
             grids: options.grids,
             more_operations: options.more_operations,
             has_patterns: options.patterns,

@@ -72,15 +72,24 @@ impl Umpire {
                 (job.net.fickle, job.to_damage) = (false, 0);
                 job.habits =
                     Habits { think: ms(200), depth: 1, close_at: job.habits.close_at, ..Habits::default() };
+                // No new checkpoint may stand in for the repair of the last.
+                job.judge.checkpoints.until = job.processes.iter().map(|it| it.caller.next).max();
                 Phase::Recovering(job.judge.recoveries + 2)
             }
             _ if job.judge.is_closed && is_over(job, &newest) => return Ok(Some(Ending::Closed)),
             _ if job.judge.is_closed || job.habits.close_at.is_some() => self.phase,
             // Reads need not succeed while TCP is still backing off from a healed cut.
             Phase::Recovering(_) if job.agenda.now <= job.net.settled_at => self.phase,
+            // A checkpoint gets its copies back while rounds go on.
+            Phase::Recovering(_)
+                if newest.len() > 1 && job.checkpoint_copies().iter().any(|it| it.1 == 1) =>
+            {
+                self.phase
+            }
             // Promise 11 is that older incarnations stop.
             Phase::Recovering(enough) if job.judge.recoveries >= enough && job.superseded().is_empty() => {
                 audit(job, &newest)?;
+                job.judge.checkpoints.is_audited = true;
                 Phase::Reading
             }
             Phase::Reading if !callers().any(|caller| caller.has_errands()) => {
@@ -96,6 +105,7 @@ impl Umpire {
         if job.agenda.now
             > self.since + 8 * job.scenario.timeout + ms(30_000) + 3 * job.scenario.slowest_round()
         {
+            job.say(1, || format!("copies of the checkpoint: {:?}", job.checkpoint_copies()));
             bail!("stuck {:?}, with older incarnations {:?}:{}", self.phase, job.superseded(), statuses(job));
         }
         Ok(None)
@@ -173,16 +183,22 @@ fn audit(job: &mut Job, newest: &[Pid]) -> Result<()> {
     let kept: Vec<_> =
         latest.map_or(&[][..], |commit_state| commit_state.kept()).iter().skip(1).copied().collect();
     for (rank, &pid) in (0..).map(Rank).zip(newest) {
-        let rounds: BTreeSet<_> = job.processes[pid].disk.blocks().map(|id| id.round).collect();
+        // Those of the last but one may be on their way out.
+        let checkpoints = job.judge.checkpoints.taken.iter().rev().take(2).map(|taken| &taken.record);
+        let pinned =
+            Vec::from_iter(checkpoints.flat_map(|it| it.pinned.iter().map(|it| it.round).chain([it.round])));
+        let rounds: BTreeSet<_> =
+            job.processes[pid].disk.blocks().map(|id| id.round).filter(|it| !pinned.contains(it)).collect();
         ensure!(rounds.len() <= keep + 2, "rank {rank} has blocks of rounds {rounds:?} on its disk");
         for id in kept.iter().map(|record| record.block(rank)).filter(|_| job.scenario.is_stored()) {
             let is_whole = job.copies(id) >= size.min(2) || job.judge.losses.may_have_lost(id);
             ensure!(is_whole, "promise 9: after the recovery, {id:?} lacks a copy");
         }
         let caller = &mut job.processes[pid].caller;
-        for record in caller.commit_state.clone().kept() {
+        for record in caller.commit_state.clone().readable() {
             caller.read(&mut job.agenda.rng, &mut job.judge, *record, true);
         }
+        caller.restore(&mut job.agenda.rng, &job.judge, true);
         job.submit(pid);
     }
     Ok(())

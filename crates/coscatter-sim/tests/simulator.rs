@@ -96,6 +96,24 @@ fn a_gathered_value_that_no_owner_gave_is_caught() {
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_vote_for_a_checkpoint_before_its_sync_is_caught() {
+    is_caught_with(
+        Bug::CheckpointBeforeSync,
+        Options { checkpoints: true, ..Options::default() },
+        "promise 27:",
+    );
+}
+
+#[test]
+fn jobs_in_a_storm_take_checkpoints_and_restore_from_them() {
+    let options = Options { checkpoints: true, fault_mix: Some(FaultMix::Storm), ..Options::default() };
+    let reports = Vec::from_iter((0..20).map(|seed| run(seed, &options)));
+    assert!(reports.iter().filter(|it| it.checkpoints > 0 && it.restored > 0 && it.faults > 0).count() >= 10);
+    reports.into_iter().for_each(|report| _ = report.verdict.unwrap());
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_livelock_is_caught() {
     is_caught(Bug::Livelock, FaultMix::Mild, "spinning");
 }

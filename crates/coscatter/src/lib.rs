@@ -39,6 +39,7 @@ mod progress;
 mod store;
 mod transport;
 
+pub use api::checkpoint::Checkpoint;
 pub use api::input::Index;
 #[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.
 pub use api::item::Item;

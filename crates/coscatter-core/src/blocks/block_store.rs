@@ -27,7 +27,7 @@ pub struct Label {
 pub(crate) struct BlockStore {
     /// This rank's own blocks.
     pub(super) blocks: BTreeMap<BlockId, Arc<Block>>,
-    /// Its blocks of rounds that an earlier start kept, beyond this one's `keep`. The memory bound has no room for them.
+    /// Its blocks beyond `keep`, of rounds that a checkpoint pins or an earlier start kept. The memory bound has no room for them.
     pub(super) surplus: BTreeSet<BlockId>,
     /// The copy, or the surplus block, that was read last.
     pub(super) cached: Option<(BlockId, Arc<Block>)>,
@@ -40,6 +40,8 @@ pub(crate) struct BlockStore {
     unindexed: BTreeSet<BlockId>,
     /// Blocks that had expired when this process joined. After a restore that missed some stores, they may be the last whole results.
     pub(super) withheld: BTreeSet<BlockId>,
+    /// The last checkpoint that this rank has begun to store, which may yet commit.
+    pub open_checkpoint: Option<(Round, EpochId)>,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,
@@ -138,6 +140,10 @@ impl BlockStore {
         self.disk.extend(std::mem::take(&mut self.has_damaged).then_some(DiskRequest::DropDamaged));
     }
 
+    pub fn is_stored(&self, id: BlockId) -> bool {
+        self.sealed.contains(&id)
+    }
+
     /// The blocks on the disk that a restart would find.
     pub fn stored(&self) -> impl Iterator<Item = BlockId> {
         self.sealed.iter().copied()
@@ -146,14 +152,16 @@ impl BlockStore {
     /// Leaves to the user the blocks of epochs that the job does not descend from. They may be of commits that no
     /// disk here shows.
     pub fn orphan_others(&mut self, commit_state: &CommitState, is_ancestor: impl Fn(EpochId) -> bool) {
-        for id in self.sealed.extract_if(.., |id| !is_ancestor(id.epoch) && !is_kept(commit_state, *id)) {
+        for id in self.sealed.extract_if(.., |id| !is_ancestor(id.epoch) && !commit_state.keeps(*id)) {
             self.written.remove(&id);
             self.disk.push_back(DiskRequest::Orphan(id));
         }
     }
 
     pub(super) fn withhold_expired(&mut self, commit_state: &CommitState) {
-        self.withheld.extend(self.sealed.extract_if(.., |id| commit_state.has_expired(id.round)));
+        let checkpoint = commit_state.checkpoint().map_or(Round(0), |checkpoint| checkpoint.round);
+        let is_past = |id: &BlockId| commit_state.has_expired(id.round) || id.round < checkpoint;
+        self.withheld.extend(self.sealed.extract_if(.., |id| is_past(id) && !commit_state.keeps(*id)));
         self.written.retain(|id| !self.withheld.contains(id));
     }
 
@@ -166,7 +174,7 @@ impl BlockStore {
     /// Drops what `commit_state` has failed or expired; and, when an epoch begins, all that it does not keep.
     pub(super) fn prune(&mut self, commit_state: &CommitState, new_epoch: bool) {
         let wanted =
-            |id: &BlockId| is_kept(commit_state, *id) || (id.round > commit_state.decided() && !new_epoch);
+            |id: &BlockId| commit_state.keeps(*id) || (id.round > commit_state.decided() && !new_epoch);
         self.blocks.retain(|id, _| wanted(id));
         self.cached.take_if(|(id, _)| !wanted(id));
         for id in self.written.iter().copied().filter(|id| !wanted(id)).collect::<Vec<_>>() {
@@ -175,6 +183,7 @@ impl BlockStore {
     }
 }
 
+/// Whether it is a block of a scatter that can be read.
 pub(super) fn is_kept(commit_state: &CommitState, id: BlockId) -> bool {
-    commit_state.kept().iter().any(|record| record.block(id.owner) == id)
+    commit_state.readable().any(|record| record.block(id.owner) == id)
 }

@@ -5,7 +5,6 @@
 //! partner have both said, in this epoch, that they have the block on their disks.
 
 use super::Results;
-use super::block_store::is_kept;
 use super::message::{Message, Nonce};
 use coscatter_base::{BlockId, Rank};
 use coscatter_channel::{Mail, Topic};
@@ -21,7 +20,7 @@ impl Results {
     /// The ranks that must hold a block of which this rank has a stray copy. None for any other block.
     fn proper_holders(&self, me: Rank, id: BlockId) -> Option<[Rank; 2]> {
         let topology = self.holders.as_ref()?.roster.topology();
-        let is_known = id.owner.index() < topology.size() && is_kept(&self.commit_state, id);
+        let is_known = id.owner.index() < topology.size() && self.commit_state.keeps(id);
         let holders = [id.owner, is_known.then(|| topology.partner(id.owner))??];
         (!holders.contains(&me)).then_some(holders)
     }

@@ -29,6 +29,8 @@ pub(super) struct Load {
 pub(super) enum Purpose {
     Fetch(Rank, Nonce),
     Build,
+    /// One record of a checkpoint.
+    Restore(Rank),
     /// For a build that has ended early.
     Nothing,
 }
@@ -126,7 +128,12 @@ impl Results {
     }
 
     pub(super) fn load(&mut self, load: Load) {
-        self.block_store.disk.push_back(DiskRequest::Load(load.id, load.first));
+        let request = if matches!(load.purpose, Purpose::Restore(_)) {
+            DiskRequest::LoadOne
+        } else {
+            DiskRequest::Load
+        };
+        self.block_store.disk.push_back(request(load.id, load.first));
         self.loads.asked.push_back(load);
     }
 
@@ -149,6 +156,9 @@ impl Results {
                 records.into_iter().for_each(|record| assembly.push(record));
                 assembly.end_batch(total);
             }
+            (Purpose::Restore(to), _) => {
+                self.loaded_to_restore(mail, (to, id, load.first), records.into_iter().next())
+            }
             (Purpose::Build | Purpose::Nothing, _) => {}
         }
     }
@@ -163,6 +173,7 @@ impl Results {
         while let Some((_, load)) = self.loads.later.pop_front_if(|(at, _)| *at <= mail.now) {
             match load.purpose {
                 Purpose::Fetch(to, nonce) => self.serve(mail, to, Message::Fetch(nonce, load.id, load.first)),
+                Purpose::Restore(to) => self.loaded_to_restore(mail, (to, load.id, load.first), None),
                 Purpose::Build | Purpose::Nothing => self.loads.queue.push_back(load.id),
             }
         }
@@ -242,11 +253,14 @@ impl Results {
                 id.round
             );
             self.block_store.set_aside(id);
-            if self.holders.as_ref().is_some_and(|holders| holders.must_hold(mail.me, id.owner)) {
-                self.repair.retry(mail.now, id);
-            } else {
+            // A checkpoint's own repair sees what the disk lacks.
+            let is_of_checkpoint = self.block_store.open_checkpoint == Some((id.round, id.epoch))
+                || self.is_of_last_checkpoint(id);
+            if !self.holders.as_ref().is_some_and(|holders| holders.must_hold(mail.me, id.owner)) {
                 // It was a stray copy, which its owner may have come for as the last.
                 self.block_store.keep_damaged();
+            } else if !is_of_checkpoint {
+                self.repair.retry(mail.now, id);
             }
         }
         if is_building {

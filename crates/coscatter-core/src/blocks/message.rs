@@ -35,6 +35,21 @@ pub(super) enum Message {
     AllCaughtUp(Count),
     /// To the ranks of its host: the sender's disk has refused a block that it needs in order to catch up.
     NoRoom,
+    /// Asks for the record with this number of a checkpoint's block. One of the next two comes back.
+    Restore(BlockId, u64),
+    Restored(BlockId, u64, Bytes),
+    NotRestored(BlockId, u64, Lack),
+}
+
+/// Why a rank can't give a record of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lack {
+    /// It has the block, and can't read it just now.
+    Busy,
+    /// It lacks the block, and may yet get it from another holder.
+    Fetching,
+    Missing,
+    Expired,
 }
 
 /// Numbers of 32 bits each if they all fit, or else of 64. Unlike varints, they are copied at the speed of memory.

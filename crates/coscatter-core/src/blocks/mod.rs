@@ -2,6 +2,7 @@
 
 mod assembly;
 mod block_store;
+mod checkpoint;
 mod deaths;
 mod debts;
 mod durability_check;
@@ -19,11 +20,14 @@ mod tests;
 
 pub(crate) use block_store::BlockStore;
 pub use block_store::Label;
+pub use checkpoint::{CheckpointIndex, Extent};
+pub(crate) use checkpoint::{CheckpointLabel, Draft};
 pub(crate) use holders::Holders;
 pub(crate) use reader::Reading;
 
 use assembly::Quantum;
 use bytes::Bytes;
+use checkpoint::Checkpoints;
 use coscatter_base::codec::{decode, encode};
 use coscatter_base::{
     BlockId, Bug, CommitState, Durability, Fault, Incarnation, Layout, Malformed, Outcome, Rank, Record,
@@ -50,11 +54,12 @@ pub(crate) struct Results {
     /// Known once this rank has been in an epoch.
     holders: Option<Holders>,
     commit_state: Arc<CommitState>,
-    /// The commit state keeps more rounds than this job does. That ends with its first commit, or its first full disk.
+    /// More rounds can be read than this job keeps in memory.
     pub has_surplus: bool,
     reader: Reader,
     replies: Replies,
     repair: Repair,
+    checkpoints: Box<Checkpoints>,
     shortage: Shortage,
     extra_replicas: ExtraReplicas,
     durability_check: DurabilityCheck,
@@ -79,6 +84,7 @@ impl Results {
             reader: Reader::new(settings),
             replies: Replies::default(),
             repair: Repair::default(),
+            checkpoints: Checkpoints::new(settings),
             shortage: Shortage::default(),
             extra_replicas: ExtraReplicas::default(),
             durability_check: DurabilityCheck::default(),
@@ -96,6 +102,7 @@ impl Results {
         self.extra_replicas = ExtraReplicas::default();
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.commit_state) = (Some(holders), commit_state);
+        self.restart_checkpoints(mail);
         self.mend(mail);
     }
 
@@ -110,17 +117,19 @@ impl Results {
                 Some(Outcome::Failed(Fault::Disk { .. }))
             )
         {
-            self.block_store.release_withheld(self.repair.lost() > 0);
+            self.block_store.release_withheld(self.has_lost_any());
         }
         self.block_store.prune(&commit_state, false);
         self.note_surplus(&commit_state);
         self.repair.decided(&commit_state);
         self.commit_state = commit_state;
+        self.note_checkpoint();
     }
 
     fn note_surplus(&mut self, commit_state: &CommitState) {
         let surplus = commit_state.kept().iter().rev().skip(self.settings.job_config.keep as usize);
-        self.block_store.surplus = surplus.map(|record| record.block(self.settings.rank)).collect();
+        self.block_store.surplus =
+            surplus.chain(commit_state.pinned()).map(|record| record.block(self.settings.rank)).collect();
         self.has_surplus = !self.block_store.surplus.is_empty();
         self.block_store.surplus.iter().for_each(|id| _ = self.block_store.blocks.remove(id));
     }
@@ -152,9 +161,13 @@ impl Results {
         self.holders.is_some() && self.repair.is_done()
     }
 
-    /// Whether this rank's disk lacks a block or a copy of a kept round.
+    fn has_lost_any(&self) -> bool {
+        self.repair.lost() > 0 || self.checkpoints.has_lost_any()
+    }
+
+    /// Whether this rank's disk lacks a block or a copy of a kept round, or of the checkpoint.
     pub fn is_short_of_copies(&self) -> bool {
-        self.repair.wanted() + self.repair.lost() > 0
+        self.repair.wanted() > 0 || self.wants_checkpoint() || self.has_lost_any()
     }
 
     /// Whether this rank has tried for a whole timeout to get its own blocks into its memory.
@@ -181,14 +194,16 @@ impl Results {
         let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
             return;
         };
-        if self.repair.is_done() {
-            self.durability_check.report(mail, holders, self.repair.lost() > 0);
+        let (is_done, has_lost_any) =
+            (self.repair.is_done() && !self.wants_checkpoint(), self.has_lost_any());
+        if is_done {
+            self.durability_check.report(mail, holders, has_lost_any);
         }
         let has_loss = self.durability_check.has_loss(holders);
-        if self.repair.lost() > 0 || has_loss == Some(true) {
+        if has_lost_any || has_loss == Some(true) {
             self.block_store.keep_damaged();
             self.block_store.release_withheld(true);
-        } else if has_loss == Some(false) && is_state_saved && self.repair.is_done() {
+        } else if has_loss == Some(false) && is_state_saved && is_done {
             self.block_store.drop_damaged();
             self.block_store.release_withheld(false);
         }
@@ -203,8 +218,8 @@ impl Results {
 
     pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<Vec<u64>>) {
         // The record came from a peer or a disk, and the read takes its sizes from it.
-        let is_kept =
-            self.commit_state.kept().contains(&record) && record.spec.components == layout.components();
+        let is_kept = self.commit_state.readable().any(|it| *it == record)
+            && record.spec.components == layout.components();
         match self.holders.as_ref().filter(|_| is_kept) {
             Some(holders) => self.reader.begin(mail, holders, id, record, layout, cells),
             None => self.reader.done.push_back((id, Reading::Expired(record.round))),
@@ -217,6 +232,7 @@ impl Results {
 
     pub fn excuse(&mut self, now: Time, absence: Duration) {
         self.reader.excuse(now, absence);
+        self.checkpoints.excuse(now, absence);
     }
 
     pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
@@ -225,6 +241,7 @@ impl Results {
 
     pub fn give_up(&mut self, id: u64) {
         self.reader.give_up(id);
+        self.give_up_restore(id);
     }
 
     pub fn handle(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
@@ -239,12 +256,15 @@ impl Results {
                 self.repair.end_batch(from, nonce, total);
                 self.hear_about_extra_replica(mail.me, from, nonce, total);
             }
+            (Message::Restore(id, number), _) => self.serve_restore(mail, (from, id, number)),
+            (Message::Restored(id, number, record), _) => self.restored(mail, from, (id, number), record),
+            (Message::NotRestored(id, number, lack), _) => self.not_restored(mail, from, (id, number), lack),
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
             (Message::FirstIndex(id, first), _) => {
                 self.block_store.index(BlockId { owner: from, ..id }, first)
             }
-            (Message::NoRoom, _) => self.block_store.release_withheld(self.repair.lost() > 0),
+            (Message::NoRoom, _) => self.block_store.release_withheld(self.has_lost_any()),
             (Message::CaughtUp(count), _) => self.durability_check.hear_subtree(from, count),
             (Message::AllCaughtUp(total), Some(holders)) => {
                 self.durability_check.hear_total(mail, holders, total)
@@ -289,7 +309,7 @@ impl Results {
                     None if self.block_store.sealed.contains(&id) => {
                         return self.loads.want(id).push((from, question));
                     }
-                    None if self.commit_state.has_expired(id.round) => {
+                    None if self.commit_state.has_expired(id.round) && !self.commit_state.keeps(id) => {
                         Message::Refusal(nonce, Refusal::Expired)
                     }
                     None if self.repair.wants(id) => Message::Refusal(nonce, Refusal::NotYet),
@@ -327,13 +347,8 @@ impl Results {
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
         let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
-        if result.is_err() && self.block_store.written.contains(&id) {
-            // Without their room this rank may never catch up, and so never hear whether a block is lost.
-            self.block_store.release_withheld(self.repair.lost() > 0);
-            if was_fetched {
-                self.ask_for_room(mail);
-            }
-            self.ask_about_extra_replicas(mail);
+        if result.is_err() {
+            self.make_room(mail, id, was_fetched);
         }
         match result {
             Ok(()) => self.block_store.mark_sealed(id),
@@ -343,11 +358,33 @@ impl Results {
                 self.shortage.refused(error);
                 self.repair.retry(mail.now, id);
             }
+            // The checkpoint's repair says so itself, and only once.
+            Err(_) if self.is_of_last_checkpoint(id) => {}
             Err(error) => {
                 tracing::warn!("cannot store the block of rank {} of round {}: {error}", id.owner, id.round)
             }
         }
+        self.note_written(mail.now, (id, true), result);
         self.mend(mail);
+    }
+
+    pub fn flushed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
+        if result.is_err() {
+            self.make_room(mail, id, false);
+        }
+        self.note_written(mail.now, (id, false), result);
+    }
+
+    /// The disk has refused a block.
+    fn make_room(&mut self, mail: &mut Mail, id: BlockId, was_fetched: bool) {
+        if self.block_store.written.contains(&id) {
+            // Without their room this rank may never catch up, and so never hear whether a block is lost.
+            self.block_store.release_withheld(self.has_lost_any());
+            if was_fetched || self.is_of_last_checkpoint(id) {
+                self.ask_for_room(mail);
+            }
+            self.ask_about_extra_replicas(mail);
+        }
     }
 
     /// Runs what is due, and a quantum of decoding and of freeing. True if there is more to do at once.
@@ -372,14 +409,21 @@ impl Results {
             mail.send_bytes(to, Lane::Bulk, self.loads.under_way.count(encode(&(Topic::Results, message))));
         }
         self.serve_line(mail);
+        self.work_on_checkpoint(mail);
         self.recycler.free_some() || quantum.is_spent() || self.loads.can_begin()
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        [self.reader.wake_at, self.repair.wake_at(), self.repair.look_at, self.loads.wake_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.reader.wake_at,
+            self.repair.wake_at(),
+            self.repair.look_at,
+            self.loads.wake_at(),
+            self.checkpoints.wake_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The next read that has ended.

@@ -21,6 +21,8 @@ const INQUEST: Duration = Duration::from_millis(1500);
 /// How a read ended.
 pub(crate) enum Reading {
     Values(Vec<Vec<u64>>),
+    /// Of a checkpoint.
+    Record(bytes::Bytes),
     Expired(Round),
     Lost(Rank),
     Unavailable(Rank),

@@ -116,7 +116,7 @@ impl Repair {
         // these, it may be sending a batch to each primary and to its partner, and have one block cached for reads.
         self.room = (primaries.len() + 2).min(MOST_IN_TRANSIT);
         for owner in primaries.into_iter().chain([me]) {
-            for id in commit_state.kept().iter().map(|record| record.block(owner)) {
+            for id in commit_state.readable().map(|record| record.block(owner)) {
                 if is_put_off && !block_store.sealed.contains(&id) {
                     self.to_retry.insert(id);
                 } else {

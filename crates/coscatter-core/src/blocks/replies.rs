@@ -35,10 +35,11 @@ impl Replies {
 
     /// Counts `reply` until the last clone of what this gives is dropped.
     pub fn count(&self, reply: impl Into<Bytes>) -> Bytes {
-        let reply = reply.into();
-        if Allowance::is_unlimited() {
-            return reply;
-        }
+        if Allowance::is_unlimited() { reply.into() } else { self.always_count(reply.into()) }
+    }
+
+    /// The same, whether or not address space is limited.
+    pub fn always_count(&self, reply: Bytes) -> Bytes {
         self.0.fetch_add(reply.len().max(LEAST_RECORD_BYTES), Relaxed);
         Bytes::from_owner(Counted(reply, self.0.clone()))
     }

@@ -6,12 +6,12 @@ use super::calls::Calls;
 impl Node {
     /// Has the blocks loaded that callers wait for and that are not held in memory. True if a load can begin.
     pub(super) fn load_watched(&mut self) -> bool {
-        if !self.results.has_surplus {
+        if !self.results.has_surplus || self.calls.iter().flat_map(Calls::watched).next().is_none() {
             return false;
         }
         self.settle();
         let watched = self.calls.iter().flat_map(Calls::watched);
-        let kept = watched.filter_map(|round| self.commit_state.kept().iter().find(|it| it.round == round));
+        let kept = watched.filter_map(|round| self.commit_state.readable().find(|it| it.round == round));
         self.results.load_own(kept.map(|record| record.block(self.settings.rank)))
     }
 

@@ -1,6 +1,7 @@
 //! The processes of a job. Each drives a [`Node`] in turns, as the runtime's engine does.
 
 mod causes;
+mod checkpoints;
 mod notices;
 mod pools;
 mod restart;

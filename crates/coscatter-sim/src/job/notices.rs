@@ -14,6 +14,9 @@ use std::sync::Arc;
 impl Job {
     pub(super) fn notice(&mut self, pid: Pid, notice: Notice) -> Result<()> {
         self.say(1, || format!("{} {}", self.name(pid), summarise(&notice)));
+        if matches!(notice, Notice::Roster(_) | Notice::Answer(_, Answer::Lost(_))) {
+            self.note_vanished_blocks();
+        }
         let (process, now) = (&mut self.processes[pid], self.agenda.now);
         match notice {
             Notice::Roster(roster) => {
@@ -92,10 +95,14 @@ impl Job {
         if self.scenario.is_stored() && !process.disk.has_refused_last_save {
             process.disk.image.given = last_commit(&commit_state);
         }
+        let checkpoints = self.judge.checkpoints.taken.len();
         let commits = self.judge.heard((pid, rank), [earlier, &commit_state], &roster)?;
         process.caller.hear(commit_state.clone());
         self.check_pools(pid)?;
         self.spoil_pools(&commit_state, &roster);
+        if self.judge.checkpoints.taken.len() > checkpoints && !had_losses {
+            self.check_new_checkpoint()?;
+        }
         for record in commits.iter().filter(|_| self.scenario.is_stored() && !had_losses) {
             for owner in topology.ranks() {
                 let (id, copies) = (record.block(owner), self.copies(record.block(owner)));

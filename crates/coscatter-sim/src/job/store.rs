@@ -19,7 +19,7 @@ impl Job {
                 self.cue(pid, Cue::Save);
             }
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
-            DiskRequest::Load(..) => self.cue(pid, Cue::Load),
+            DiskRequest::Load(..) | DiskRequest::LoadOne(..) => self.cue(pid, Cue::Load),
             // Nothing deletes a simulated file while its rank runs, and each disk has one store.
             DiskRequest::CheckBlocks => return Ok(()),
             DiskRequest::LookBeside => {
@@ -53,6 +53,9 @@ impl Job {
                 "promise 13: the damaged file of {last:?} is deleted without a good copy"
             );
         }
+        if let Some(&DiskRequest::Remove(id)) = self.processes[pid].disk.queue.front() {
+            self.check_removal(pid, id)?;
+        }
         let process = &mut self.processes[pid];
         process.disk_is_busy = false;
         let Some(mut reply) = process.disk.step(&mut self.agenda.rng) else {
@@ -82,8 +85,8 @@ impl Job {
         let is_judged = self.scenario.is_stored() && self.judge.checks_answers();
         let Some(roster) = process.roster.as_ref().filter(|_| is_judged) else { return Vec::new() };
         let (owners, kept) =
-            (roster.topology().primaries(rank).into_iter().chain([rank]), process.caller.commit_state.kept());
-        let blocks = owners.flat_map(|owner| kept.iter().map(move |record| record.block(owner)));
+            (roster.topology().primaries(rank).into_iter().chain([rank]), &process.caller.commit_state);
+        let blocks = owners.flat_map(|owner| kept.readable().map(move |record| record.block(owner)));
         blocks.filter(|id| !process.disk.image.sealed.contains_key(id)).collect()
     }
 

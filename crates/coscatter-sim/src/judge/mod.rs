@@ -1,6 +1,7 @@
 //! Holds what callers submit and get back against the promises of docs/guarantees.md, by their numbers.
 
 mod block;
+mod checkpoints;
 pub mod forks;
 mod gathers;
 mod losses;
@@ -11,9 +12,11 @@ mod reference;
 pub use reads::Question;
 
 use crate::agenda::Pid;
+use crate::checkpoints::Terms;
 use crate::scenario::{FaultMix, Scenario};
 use crate::workload::{Batch, Shape};
 use anyhow::{Context, Result, bail, ensure};
+use checkpoints::Checkpoints;
 use coscatter_base::{
     CommitState, Fault, JobConfig, Outcome, Rank, Record, Roster, Round, Spec, Stats, Topology,
 };
@@ -45,6 +48,7 @@ pub enum Submission {
     Scatter(Spec, Arc<Batch>),
     /// The batch has the cells that are asked for, and the bits of the block.
     Gather(Spec, Arc<Batch>),
+    Checkpoint(Terms, Arc<[u8]>),
     BadInput,
     Close,
 }
@@ -65,6 +69,7 @@ pub struct Judge {
     pub witnesses: Vec<Witness>,
     pub losses: Losses,
     pub outcasts: Outcasts,
+    pub checkpoints: Checkpoints,
     shapes: BTreeMap<Round, Rc<Shape>>,
     calls: BTreeMap<Round, BTreeMap<Rank, (Pid, Submission)>>,
     /// The number of writes in each rank's last call of each round.
@@ -123,6 +128,7 @@ impl Judge {
             enrolled: vec![None; scenario.size()],
             losses: Losses::new(!scenario.is_stored()),
             outcasts: Outcasts::default(),
+            checkpoints: Checkpoints::default(),
             scenario,
             shapes: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -297,6 +303,9 @@ impl Judge {
         if self.witnesses[rank.index()].pid == pid {
             self.witnesses[rank.index()].decided = commit_state.decided();
         }
+        if !self.is_split {
+            self.check_last_checkpoint(rank, commit_state)?;
+        }
         Ok(news)
     }
 
@@ -360,6 +369,9 @@ impl Judge {
                 all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
                 self.expect_scatter(record, &calls);
             }
+            &Outcome::Gathered(epoch) if all(&|call| matches!(call, Submission::Checkpoint(..))).is_ok() => {
+                self.expect_checkpoint((round, epoch), &calls)?
+            }
             Outcome::Gathered(_) => self.expect_gather(round, &calls)?,
             Outcome::Checkpointed(_) => bail!("a proposal was given as an outcome"),
             Outcome::Closed => {
@@ -406,9 +418,18 @@ impl Judge {
             Some((_, Submission::Gather(spec, _))) => Some((spec, true)),
             _ => None,
         };
+        let terms = |rank: &Rank| match calls.get(rank) {
+            Some((_, Submission::Checkpoint(terms, _))) => Some(terms),
+            _ => None,
+        };
         match fault {
+            Fault::BadInput { rank, .. } if let Some(terms) = terms(rank) => {
+                self.may_lack_rounds(*rank, terms)
+            }
             Fault::BadInput { rank, .. } => matches!(calls.get(rank), Some((_, Submission::BadInput))),
-            Fault::Mismatch { rank, other, .. } => intent(rank) != intent(other),
+            Fault::Mismatch { rank, other, .. } => {
+                intent(rank) != intent(other) || terms(rank) != terms(other)
+            }
             Fault::GaveUp { rank } => self.gave_up.contains(&(round, *rank)),
             Fault::Unreachable { rank } => {
                 self.scenario.fault_mix != FaultMix::Mild && !self.blameless.contains(rank)

@@ -29,9 +29,7 @@ impl Judge {
                 );
             }
             Answer::Expired(_) => {
-                let later = self.results.iter().filter(|(later, ..)| later.round > round).count();
-                let is_due = later >= self.scenario.job_config.keep as usize;
-                ensure!(is_due, "promise 13: round {round} expired after {later} commits");
+                ensure!(self.may_have_expired(round), "promise 13: round {round} expired too soon");
             }
             Answer::Lost(owner) => {
                 let excused = self.losses.may_have_lost(record.block(*owner));

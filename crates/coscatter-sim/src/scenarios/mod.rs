@@ -68,6 +68,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         writes: 0,
         inputs: Inputs::Any,
         gather_percent: 0,
+        checkpoint_percent: 0,
         grids: false,
         more_operations: false,
         on_demand: false,

@@ -83,11 +83,7 @@ impl Drop for Lender {
 
 /// # Safety
 /// The slices must stay valid until the lender has been dropped.
-unsafe fn borrow<I: Index, T: Element>(
-    cells: &[I],
-    values: &[T],
-    first_index: u64,
-) -> (Lender, Borrowed<I, T>) {
+unsafe fn borrow<I, T>(cells: &[I], values: &[T], first_index: u64) -> (Lender, Borrowed<I, T>) {
     let (in_use, returned) = sync_channel(0);
     let input = Borrowed { cells: cells.into(), values: values.into(), first_index, _in_use: in_use };
     (Lender(returned), input)
@@ -103,6 +99,19 @@ pub(crate) fn lend<I: Index, T: Element, R>(
     // SAFETY: the slices outlive this call, and so `_lender`.
     let (_lender, input) = unsafe { borrow(cells, values, first_index) };
     borrower(Box::new(input))
+}
+
+impl AsRef<[u8]> for Borrowed<(), u8> {
+    fn as_ref(&self) -> &[u8] {
+        self.slices().1
+    }
+}
+
+/// Like [`lend`], for the items of a checkpoint.
+pub(crate) fn lend_bytes<R>(bytes: &[u8], borrower: impl FnOnce(coscatter_core::node::Items) -> R) -> R {
+    // SAFETY: the slice outlives this call, and so `_lender`.
+    let (_lender, items) = unsafe { borrow::<(), u8>(&[], bytes, 0) };
+    borrower(Box::new(items))
 }
 
 /// The slices of a gather, as the engine holds them.

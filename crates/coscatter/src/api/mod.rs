@@ -2,6 +2,7 @@
 
 mod begin;
 pub(crate) mod checked_input;
+pub(crate) mod checkpoint;
 pub(crate) mod element;
 pub(crate) mod gather;
 pub(crate) mod grid;

@@ -292,7 +292,7 @@ impl World {
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
-    /// A gather or a `close` that went through is given as `None`: it commits no array.
+    /// A gather, a checkpoint or a `close` that went through is given as `None`: it commits no array.
     ///
     /// A call in doubt that is cancelled leaves its number to a later call. The number still means the
     /// cancelled one here, until that has been given and the next call made, or the later one is in doubt too.
@@ -332,7 +332,7 @@ impl World {
         Ok(self.engine.requests.commit_state()?.kept().iter().map(Commit::of).collect())
     }
 
-    /// The result of a kept round, as after a restart. `T` and `layout` must be the round's own.
+    /// The result of a kept round, or of one that the last checkpoint names. `T` and `layout` must be the round's own.
     ///
     /// It counts cells from the first index that this rank gave to that round.
     ///
@@ -380,8 +380,8 @@ impl World {
                 refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
             }
             Answer::Committed { .. } => Scattered::new(requests, self.rank, layout, answer),
-            Answer::Gathered(..) => refuse("it was a gather, or a close, and keeps no result"),
-            _ => Err(requests.error_of(answer)),
+            Answer::Gathered(..) => refuse("it was a gather, a checkpoint or a close, and keeps no result"),
+            _ => Err(requests.error_for(round, answer)),
         }
     }
 }

@@ -125,7 +125,7 @@ impl<W: Write> Encoder<W> {
         self.title.sync_mark(&self.index)
     }
 
-    fn write(&mut self) -> io::Result<()> {
+    pub fn write(&mut self) -> io::Result<()> {
         let format = BLOCK_FORMAT.header();
         let start = [&format[..], &self.title.0].into_iter().filter(|_| self.written_bytes == 0);
         let records = self.gathered.iter().flat_map(|(header, record)| [&header[..], record]);

@@ -203,8 +203,13 @@ impl Store {
                 self.confirm(&mut sealed, reply);
             }
             // Only a save is reported as failed for this. Blocks can do without it, and the next write tries again.
-            let only_reads =
-                matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks | DiskRequest::LookBeside);
+            let only_reads = matches!(
+                request,
+                DiskRequest::Load(..)
+                    | DiskRequest::LoadOne(..)
+                    | DiskRequest::CheckBlocks
+                    | DiskRequest::LookBeside
+            );
             let writes_state =
                 matches!(request, DiskRequest::Save(_)) || (!only_reads && self.state.is_blank);
             if writes_state && self.state.is_overtaken(&self.folder) {
@@ -239,17 +244,22 @@ impl Store {
                     }
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
                 }
-                DiskRequest::Load(id, first) => {
-                    reply(match self.files.load(&self.folder, id, first) {
-                        Err(error) if !is_beyond_repair(&error) => {
-                            DiskReply::NotNow(id, self.explain(&error))
-                        }
-                        batch => DiskReply::Loaded(id, batch.map_err(|error| self.explain(&error))),
-                    });
+                DiskRequest::Flush(id) => {
+                    let flushed = self.files.flush(&self.folder, id);
+                    reply(DiskReply::Flushed(id, flushed.map_err(|error| self.explain(&error))));
                 }
+                DiskRequest::Load(id, first) => reply(self.load(id, first, self.files.batch_bytes)),
+                DiskRequest::LoadOne(id, number) => reply(self.load(id, number, 1)),
             }
         }
         self.confirm(&mut sealed, reply);
+    }
+
+    fn load(&self, id: BlockId, first: u64, batch_bytes: usize) -> DiskReply {
+        match self.files.load(&self.folder, id, first, batch_bytes) {
+            Err(error) if !is_beyond_repair(&error) => DiskReply::NotNow(id, self.explain(&error)),
+            batch => DiskReply::Loaded(id, batch.map_err(|error| self.explain(&error))),
+        }
     }
 
     /// Makes finished blocks and their names durable, and only then answers for them.

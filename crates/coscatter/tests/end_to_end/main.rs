@@ -8,6 +8,7 @@ mod address_space;
 mod answers;
 mod backups;
 mod bad_input;
+mod checkpoints;
 mod crashes;
 mod disks;
 mod durability;

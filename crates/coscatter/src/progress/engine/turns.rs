@@ -273,7 +273,8 @@ impl Engine {
     fn hand_to_store(&mut self) {
         let requests = std::mem::take(&mut self.for_disk);
         let Some(store) = self.store.as_ref().filter(|_| !requests.is_empty()) else { return };
-        if requests.iter().any(|request| matches!(request, DiskRequest::Load(..))) {
+        if requests.iter().any(|request| matches!(request, DiskRequest::Load(..) | DiskRequest::LoadOne(..)))
+        {
             store.set_batch_bytes(self.headroom.make_room_for_batch(self.clock.now()));
         }
         store.request(requests);

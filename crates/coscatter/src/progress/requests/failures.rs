@@ -86,6 +86,7 @@ impl RequestQueue {
             Answer::Committed { .. }
             | Answer::Gathered(..)
             | Answer::Values(_)
+            | Answer::Record(_)
             | Answer::Lost(_)
             | Answer::Unavailable(_) => Error::Internal("an answer does not fit its request".into()),
         }

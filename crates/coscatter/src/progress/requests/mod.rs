@@ -15,7 +15,7 @@ pub(crate) use permits::{Permit, Permits};
 use crate::error::{Error, Result};
 use crate::os::signals::{Blocked, Guard, Monitor};
 use crate::os::{logs, spare};
-use coscatter_base::{CommitState, Roster, Round};
+use coscatter_base::{CheckpointRecord, CommitState, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use coscatter_os::shield_locks;
 use std::collections::{BTreeMap, BTreeSet};
@@ -138,6 +138,7 @@ pub(crate) struct RequestQueue {
     /// The buffers stay with the permits: malloc would keep a freed set for each thread that has read.
     pub wide_read: Permits<[ReadBuffers; 2]>,
     pub narrow_reads: Permits<[ReadBuffers; 2]>,
+    pub wide_restore: Permits<()>,
     /// How many batches the wide permit has seen.
     pub wide_batches: AtomicU64,
 }
@@ -163,6 +164,7 @@ impl RequestQueue {
             default_deadline,
             wide_read,
             narrow_reads,
+            wide_restore: Permits::default(),
             wide_batches: AtomicU64::new(0),
         }
     }
@@ -325,6 +327,14 @@ impl RequestQueue {
 
     pub fn roster(&self) -> Option<Arc<Roster>> {
         self.enter().ok()?.roster.clone()
+    }
+
+    /// Waits a moment to hear of a checkpoint after `round`, which some rank knows to have committed.
+    pub fn checkpoint_after(&self, round: Round) -> Result<Option<Arc<CheckpointRecord>>> {
+        const PATIENCE: Duration = Duration::from_secs(5);
+        let later = |state: &State| state.commit_state.checkpoint().filter(|it| it.round > round).cloned();
+        let patience = self.default_deadline.map_or(PATIENCE, |deadline| deadline.min(PATIENCE));
+        Ok(later(&*self.wait_until(patience, |state| later(state).is_some() || state.end.is_some())?))
     }
 
     pub fn commit_state(&self) -> Result<Arc<CommitState>> {

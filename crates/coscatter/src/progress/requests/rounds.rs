@@ -12,9 +12,13 @@ impl RequestQueue {
     /// Says how many values the next round has. Callers don't drive large ones: the allocator would keep
     /// a second set of the round's buffers, for their thread.
     pub fn expect_scatter(&self, job_config: &JobConfig, layout: &Layout, values: usize) {
-        spare::make_room();
         let block_values = layout.largest_block().saturating_mul(layout.components().into());
-        let is_large = block_values.saturating_add(values as u64) > job_config.light_values();
+        self.expect_values(job_config, block_values.saturating_add(values as u64));
+    }
+
+    pub fn expect_values(&self, job_config: &JobConfig, values: u64) {
+        spare::make_room();
+        let is_large = values > job_config.light_values();
         let Ok(mut state) = self.enter() else { return };
         state.is_heavy =
             is_large || (state.is_heavy && state.slots.values().any(|slot| slot.answer.is_none()));

@@ -155,6 +155,12 @@ impl RequestQueue {
             .is_ok_and(|state| state.slots.get(&ticket).is_some_and(is_in_doubt))
     }
 
+    /// Has the node drop a request that is no call.
+    pub fn withdraw(&self, ticket: Ticket) {
+        self.abandon(ticket);
+        self.tell(Request::GiveUp(ticket));
+    }
+
     /// Says that nobody will take this ticket's answer.
     pub fn abandon(&self, ticket: Ticket) {
         let Ok(mut state) = self.enter() else { return };

@@ -19,7 +19,7 @@ fn write(store: &mut Store, round: u64, count: u64) {
 }
 
 fn load(store: &Store, round: u64, first: u64) -> io::Result<Batch> {
-    store.files.load(&store.folder, id(round), first)
+    store.files.load(&store.folder, id(round), first, store.files.batch_bytes)
 }
 
 fn load_all(store: &Store, round: u64) -> Vec<Bytes> {

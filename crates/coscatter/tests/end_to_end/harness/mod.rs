@@ -6,6 +6,7 @@ pub mod peak;
 pub mod processes;
 pub mod rank;
 pub mod reference;
+pub mod saving;
 pub mod squeeze;
 pub mod storm;
 pub mod threads;

@@ -24,7 +24,7 @@ pub enum Call {
 /// A pattern's second round uses what its first has recorded.
 pub const ROUNDS: u64 = 2;
 
-fn status_bytes(name: &str) -> u64 {
+pub(super) fn status_bytes(name: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find(|line| line.starts_with(name)).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10

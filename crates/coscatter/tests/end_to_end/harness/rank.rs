@@ -65,6 +65,7 @@ pub enum Order {
     Crowd(usize),
     /// Leaves so many threads reading rank 2's block of a round, and meanwhile reads rank 1's.
     ReadPast(Round, usize),
+    Saving(super::saving::Saving),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -249,6 +250,7 @@ impl Caller {
                 self.held[&round].read(&cells(1)).map(|_| Got::Done)
             }
             Order::Flood(flood) => flood.run(&self.world, &self.layout),
+            Order::Saving(saving) => saving.run(&self.world, &self.layout),
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
                 let values = self.held[&round].read(&(0..self.layout.cells()).collect::<Vec<_>>())?;

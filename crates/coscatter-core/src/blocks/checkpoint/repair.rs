@@ -1,0 +1,197 @@
+//! Gets back the blocks of the last checkpoint that this rank should hold, one after another, while rounds go on.
+//!
+//! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said in this epoch that it has none.
+//!
+//! A restore has the link first, since the whole job waits for it. Its records serve here too if they come in turn,
+//! so a replacement that restores its own items fetches them once.
+
+use super::fetcher::{Asker, Failure, Fetcher};
+use super::{CheckpointIndex, Draft};
+use crate::blocks::{BlockStore, Holders};
+use bytes::Bytes;
+use coscatter_base::{BlockId, CheckpointRecord, Malformed, Rank, Time};
+use coscatter_channel::Mail;
+use coscatter_os::Allowance;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The wait after a failure, and between two records while restores have the link or address space is scarce.
+const GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Repair {
+    /// How many records may have been asked for and not be on the disk, and their bytes.
+    window: u64,
+    window_bytes: usize,
+    checkpoint: Option<Arc<CheckpointRecord>>,
+    /// This rank and its primaries.
+    owners: Vec<Rank>,
+    pub lost: BTreeSet<BlockId>,
+    fetch: Option<Fetch>,
+    /// This outlasts an epoch, or the disk's answer to an old seal would pass for that to a new one.
+    pub sealing: Option<BlockId>,
+    pub wake_at: Option<Time>,
+    /// The last failure that was warned of.
+    warned: String,
+}
+
+struct Fetch {
+    id: BlockId,
+    /// The first record that has not been asked for.
+    next: u64,
+    /// Those that have come ahead of their turn.
+    early: BTreeMap<u64, Bytes>,
+    /// From the label on.
+    draft: Option<Draft>,
+}
+
+impl Fetch {
+    fn has_room(&self, window: u64) -> bool {
+        self.next <= self.draft.as_ref().map_or(0, |draft| draft.last.min(draft.written + window))
+    }
+
+    /// Gives the disk the records whose turn has come. True after the last.
+    fn write(
+        &mut self,
+        block_store: &mut BlockStore,
+        of: &CheckpointRecord,
+        window: u64,
+    ) -> Result<bool, Malformed> {
+        while let Some(record) = self.early.remove(&self.draft.as_ref().map_or(0, |draft| draft.appended + 1))
+        {
+            match &mut self.draft {
+                Some(draft) => draft.append(block_store, record)?,
+                None => {
+                    let index = CheckpointIndex::of_label(of, &record)?.into();
+                    self.draft = Some(Draft::begin(block_store, self.id, (record, index), window));
+                }
+            }
+        }
+        Ok(self.draft.as_ref().is_some_and(Draft::is_whole))
+    }
+}
+
+/// What a repair works with.
+pub(super) struct Means<'a> {
+    pub fetcher: &'a mut Fetcher,
+    pub block_store: &'a mut BlockStore,
+}
+
+impl Repair {
+    pub fn new(window: u64, window_bytes: usize) -> Repair {
+        Repair { window, window_bytes, ..Repair::default() }
+    }
+
+    /// An epoch begins. A fetch goes on where it was, if its block is still this rank's to hold.
+    pub fn restart(&mut self, means: &mut Means, me: Rank, holders: &Holders) {
+        self.owners = [me].into_iter().chain(holders.roster.topology().primaries(me)).collect();
+        self.lost.clear();
+        if self.fetch.as_ref().is_some_and(|fetch| !self.owners.contains(&fetch.id.owner)) {
+            self.abandon(means);
+        }
+    }
+
+    pub fn decided(&mut self, means: &mut Means, checkpoint: Option<&Arc<CheckpointRecord>>) {
+        if self.checkpoint.as_ref() != checkpoint {
+            self.abandon(means);
+            (self.checkpoint, self.lost) = (checkpoint.cloned(), BTreeSet::new());
+        }
+    }
+
+    fn abandon(&mut self, means: &mut Means) -> Option<BlockId> {
+        let Fetch { id, .. } = self.fetch.take()?;
+        means.fetcher.cancel(Asker::Repair);
+        means.block_store.remove_stored(id);
+        Some(id)
+    }
+
+    /// The blocks that this rank's disk lacks, and may yet get.
+    pub fn wanted(&self, block_store: &BlockStore) -> impl Iterator<Item = BlockId> {
+        let due = self.checkpoint.iter().flat_map(|it| self.owners.iter().map(|&owner| it.block(owner)));
+        due.filter(|id| !block_store.sealed.contains(id) && !self.lost.contains(id))
+    }
+
+    /// Asks for as many records as there is room for.
+    pub fn advance(&mut self, means: &mut Means, mail: &mut Mail, holders: &Holders) {
+        self.wake_at.take_if(|at| *at <= mail.now);
+        if self.fetch.is_none() && self.sealing.is_none() && self.wake_at.is_none() {
+            let id = self.wanted(means.block_store).next();
+            self.fetch = id.map(|id| Fetch { id, next: 0, early: BTreeMap::new(), draft: None });
+            if let Some(BlockId { owner, .. }) = id.filter(|_| self.warned.is_empty()) {
+                tracing::warn!("rank {owner}'s part of the checkpoint is a copy short: fetching it");
+            }
+        }
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.has_room(self.window)) else { return };
+        let must_yield =
+            fetch.next > 0 && (means.fetcher.is_restoring(mail.me) || !Allowance::has(2 * self.window_bytes));
+        while fetch.has_room(self.window) && !(must_yield && self.wake_at.is_some()) {
+            means.fetcher.want(mail, holders, (fetch.id, fetch.next, Asker::Repair));
+            fetch.next += 1;
+            self.wake_at = must_yield.then_some(mail.now + GAP);
+        }
+    }
+
+    /// A record has come, whoever asked for it.
+    pub fn received(&mut self, means: &mut Means, now: Time, (id, number): (BlockId, u64), record: Bytes) {
+        let fetch = self.fetch.as_mut().filter(|fetch| fetch.id == id);
+        let Some((fetch, checkpoint)) = fetch.zip(self.checkpoint.as_ref()) else { return };
+        fetch.next += u64::from(number == fetch.next && fetch.has_room(self.window));
+        if number < fetch.next && fetch.draft.as_ref().is_none_or(|draft| number > draft.appended) {
+            fetch.early.insert(number, record);
+        }
+        match fetch.write(means.block_store, checkpoint, self.window) {
+            Ok(false) => {}
+            Ok(true) => (self.fetch, self.sealing, self.wake_at) = (None, Some(id), None),
+            Err(error) => self.retry(means, now, id, &error.to_string()),
+        }
+    }
+
+    pub fn failed(&mut self, means: &mut Means, now: Time, id: BlockId, failure: Failure) {
+        if self.fetch.as_ref().is_none_or(|fetch| fetch.id != id) {
+            return;
+        }
+        self.abandon(means);
+        if failure == Failure::Lost {
+            self.lost.insert(id);
+            tracing::warn!(
+                "rank {}'s part of the checkpoint of round {} is on no disk any more",
+                id.owner,
+                id.round
+            );
+        }
+        // Otherwise a holder has heard of the next checkpoint, as this rank soon will.
+        self.wake_at = Some(if failure == Failure::Lost { now } else { now + GAP });
+    }
+
+    /// The disk has answered a flush, or else a seal.
+    pub fn written(
+        &mut self,
+        means: &mut Means,
+        now: Time,
+        (id, is_seal): (BlockId, bool),
+        result: &Result<(), String>,
+    ) {
+        let draft =
+            self.fetch.as_mut().filter(|fetch| fetch.id == id && !is_seal).and_then(|it| it.draft.as_mut());
+        let is_ours =
+            draft.map(Draft::flushed).is_some() || self.sealing.take_if(|it| *it == id && is_seal).is_some();
+        match result {
+            Err(error) if is_ours => self.retry(means, now, id, error),
+            Ok(()) if is_ours && is_seal => self.warned.clear(),
+            Ok(()) | Err(_) => {}
+        }
+    }
+
+    fn retry(&mut self, means: &mut Means, now: Time, id: BlockId, error: &str) {
+        self.abandon(means);
+        means.block_store.remove_stored(id);
+        self.wake_at = Some(now + GAP);
+        if std::mem::replace(&mut self.warned, error.to_owned()) != error {
+            tracing::warn!(
+                "rank {}'s part of the checkpoint is a copy short: cannot store it: {error}; trying again, so free or mend the disk",
+                id.owner
+            );
+        }
+    }
+}

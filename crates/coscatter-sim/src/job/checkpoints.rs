@@ -1,0 +1,42 @@
+//! Counts the copies of the last checkpoint on the disks themselves. Rounds go on while it is repaired, so no commit shows that it is whole.
+
+use super::Job;
+use crate::agenda::Pid;
+use anyhow::{Result, ensure};
+use coscatter_base::{BlockId, Rank, Round};
+
+impl Job {
+    /// Each block of the last checkpoint, and on how many of the ranks' present disks it is.
+    pub fn checkpoint_copies(&self) -> Vec<(BlockId, usize)> {
+        let Some(last) = self.judge.checkpoint_at(Round(u64::MAX)) else { return Vec::new() };
+        let disks = || self.judge.witnesses.iter().map(|witness| &self.processes[witness.pid].disk.image);
+        let count = |id| (id, disks().filter(|image| image.sealed.contains_key(&id)).count());
+        (0..last.ranks).map(|owner| count(last.block(Rank(owner)))).collect()
+    }
+
+    pub(super) fn note_vanished_blocks(&mut self) {
+        let vanished = self.checkpoint_copies().into_iter().filter(|(_, copies)| *copies == 0);
+        self.judge.checkpoints.vanished.extend(vanished.map(|(id, _)| id));
+    }
+
+    /// A checkpoint has just committed, with no disk lost meanwhile.
+    pub(super) fn check_new_checkpoint(&self) -> Result<()> {
+        for (id, _) in self.checkpoint_copies() {
+            let is_durable =
+                self.copies(id) >= self.scenario.size().min(2) || self.judge.losses.may_have_spoiled(id);
+            ensure!(is_durable, "promise 27: {id:?} committed while it was on {} disk(s)", self.copies(id));
+        }
+        Ok(())
+    }
+
+    /// Only faults may cost the last checkpoint one of its two copies.
+    pub(super) fn check_removal(&self, pid: Pid, id: BlockId) -> Result<()> {
+        let is_of_last =
+            self.judge.checkpoint_at(Round(u64::MAX)).is_some_and(|last| last.block(id.owner) == id);
+        let is_judged = is_of_last && self.judge.checks_answers() && !self.judge.may_have_forked;
+        let is_needed =
+            is_judged && self.processes[pid].disk.image.sealed.contains_key(&id) && self.copies(id) <= 2;
+        ensure!(!is_needed, "promise 27: {} removes {id:?}", self.name(pid));
+        Ok(())
+    }
+}
