@@ -20,11 +20,11 @@ def ranks_heard(output):
     return sorted(int(rank) for rank in re.findall(r"rank (\d+) holds", output))
 
 
-def on_slurm(*command, succeeds=True):
+def on_slurm(*command, succeeds=True, nodes=2):
     need("slurmctld", "slurmd", "srun", "munged", "ip", "unshare")
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         leave_out("Slurm's nodes need root and network namespaces")
-    return run(SLURM / "pretend-cluster", *command, succeeds=succeeds)
+    return run("env", f"NODES={nodes}", SLURM / "pretend-cluster", *command, succeeds=succeeds)
 
 
 def torchrun(*options):
@@ -127,6 +127,22 @@ def test_the_batch_script_restarts_a_killed_rank():
     program = [build("cc", PROGRAMS / "contract.c"), "a_killed_rank_resumes"]
     on_slurm("sbatch", "--wait", "--nodes=2", "--output=restart.out", SLURM / "job.sbatch", 2, *program)
     assert open("restart.out").read().count("passed") == 4
+
+
+def test_the_batch_script_survives_a_lost_node():
+    bench = "coscatter bench storm --writes 5e4 --steps 60 --patience 300s --json"
+    # The node's daemon and ranks die, and then Slurm hears that it is down.
+    strike = f"""
+        SPARES=1 sbatch --wait --nodes=4 --output=lost.out {SLURM}/job.sbatch 2 {bench} --record lost.jsonl &
+        until grep -qs '"kind":"step"' lost.jsonl; do kill -0 $! || exit; sleep 0.01; done
+        kill -KILL $(ip netns pids node2)
+        scontrol update nodename=node2 state=down reason=test
+        wait"""
+    on_slurm("bash", "-c", strike, nodes=4)
+    calm = run("coscatter", "run", "-n", 6, "--no-labels", "--", *bench.split())
+    last_digest = lambda text: re.findall(r'"kind":"step".*"digest":"(\w+)"', text)[-1]
+    assert "taking over ranks 2, 3" in open("lost.out").read()
+    assert last_digest(open("lost.jsonl").read()) == last_digest(calm)
 
 
 def test_the_batch_script_runs_tidewater_to_the_same_bits_as_one_process(programs):

@@ -1,15 +1,21 @@
 #!/usr/bin/env bash
 # Runs one `coscatter run` on each node, so that a crashed rank is restarted and the job goes on.
+# The last SPARES nodes run no ranks at first, and each takes over those of a node that is lost.
 #
-#     sbatch --nodes=64 job.sbatch RANKS_ON_A_NODE PROGRAM [ARGUMENT...]
+#     SPARES=2 sbatch --nodes=66 job.sbatch RANKS_ON_A_NODE PROGRAM [ARGUMENT...]
 #
 # The program must know how to resume, as examples/tidewater does. Results are kept in a temporary folder
 # on each node, unless COSCATTER_STORE names one. If the job ends without closing, those folders stay.
+#
+# Slurm ends a job that loses the node of its script, the first. To outlive that one too, run this file
+# from a login node: SPARES=2 salloc --no-kill --exclusive --nodes=66 job.sbatch ...
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
+#SBATCH --no-kill
 set -euo pipefail
 ranks=$1
 shift
+export WORKERS=$((SLURM_JOB_NUM_NODES - ${SPARES:-0}))
 
 # Three nodes are seeds, so that a restarted rank finds one. The job's number keeps the port apart from others'.
 port=$((20000 + SLURM_JOB_ID % 10000))
@@ -19,6 +25,11 @@ seeds=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n "1,3s/\$/:$port/p
 COSCATTER_KEY=$(head -c 32 /dev/urandom | base64)
 export COSCATTER_KEY
 
+# Without a spare, nobody would come for the ranks of a node that has ended.
+if [ "${SPARES:-0}" -gt 0 ]; then on_loss=(--no-kill --kill-on-bad-exit=0 --wait=0); else on_loss=(--no-kill=off --kill-on-bad-exit); fi
+
 # SLURM_NODEID differs between the nodes, so it is their shell that must expand it.
-srun --cpu-bind=none --kill-on-bad-exit bash -c 'exec coscatter run --node "$SLURM_NODEID" "$@"' - \
-    --nodes "$SLURM_JOB_NUM_NODES" -n "$ranks" --seeds "$seeds" --max-restarts 3 -- "$@"
+srun --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
+    if [ "$SLURM_NODEID" -lt "$WORKERS" ]; then place=--node=$SLURM_NODEID; else place=--spare; fi
+    exec coscatter run "$place" "$@"' - \
+    --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 -- "$@"

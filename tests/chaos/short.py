@@ -34,6 +34,7 @@ SCENES = {
     17_000_000: (6, "retries that failed for their caller alone"),
     18_000_000: (3, "disks stalled before a call"),
     19_000_000: (3, "stores of a copied job"),
+    21_000_000: (12, "partitions with spares on both sides"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
@@ -83,6 +84,12 @@ def a_failed_repair_is_caught(out):
     folder, _, violations = run_job(out, 12_000_000, 1, ["a_repair_meets_a_full_disk"], "failed-repair")
     found = {promise for promise, _ in violations}
     return [verdict("planted failed-repair is caught", 9 in found, f"  kept in {folder}")]
+
+
+def a_hasty_grant_is_caught(out):
+    folder, _, violations = run_job(out, 21_000_000, 1, ["pause_with_partner"], "hasty-grant")
+    found = {promise for promise, _ in violations}
+    return [verdict("planted hasty-grant is caught", 28 in found, f"  kept in {folder}")]
 
 
 def a_vote_before_the_sync_is_caught(out):
@@ -137,6 +144,7 @@ def main():
         tests = [testbeds.submit(keeps_its_promises, out, seed) for seed in CLEAN_SEEDS]
         tests += [testbeds.submit(doctored_records_are_caught, out)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
+        tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
         if can_play_scenes():
             tests += [testbeds.submit(a_reused_voter_is_caught, out)]
             tests += [testbeds.submit(a_failed_repair_is_caught, out)]

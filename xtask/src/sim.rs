@@ -42,6 +42,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --fault-mix=crash-in-recovery", 10 * cores),
         format!("--seeds={} --fault-mix=partition", 10 * cores),
         format!("--seeds={} --fault-mix=disk-failure", 40 * cores),
+        format!("--seeds={} --fault-mix=spares", 3 * cores),
         format!("--seeds={} --grids", 20 * cores),
         format!("--seeds={} --more-operations", 20 * cores),
         format!("--seeds={} --more-operations --patterns", 5 * cores),

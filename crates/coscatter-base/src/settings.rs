@@ -80,6 +80,8 @@ pub enum Bug {
     StalePattern,
     /// A rank votes for a checkpoint before its block and copies are synced.
     CheckpointBeforeSync,
+    /// A spare is granted a host, whether or not a holder of its blocks answers.
+    HastyGrant,
 }
 
 impl Bug {

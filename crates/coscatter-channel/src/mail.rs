@@ -23,6 +23,8 @@ pub enum Topic {
     Exchange(EpochId, Round, [u8; 8]),
     /// A round that is a checkpoint.
     Checkpoint(EpochId, Round),
+    /// Whether a spare may take over a host.
+    Vacancies,
 }
 
 impl Topic {

@@ -1,7 +1,7 @@
 //! The control protocol of coscatter: who is in the job, and what has been decided. Nothing here knows of cells.
 //!
-//! Each module imports only from those before it: [`history`], `liveness`, `commit`, `membership`, `recovery`, and
-//! `control`, which joins them into one rank's [`Control`]. Programs use `coscatter`.
+//! Each module imports only from those before it: [`history`], `liveness`, `commit`, `membership`, `recovery`,
+//! `vacancies`, and `control`, which joins them into one rank's [`Control`]. Programs use `coscatter`.
 
 #![allow(missing_docs)]
 
@@ -11,11 +11,13 @@ pub mod history;
 mod liveness;
 mod membership;
 mod recovery;
+mod vacancies;
 
 pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
 pub use membership::members::{last_location, upgraded_state};
 pub use membership::restore::{RestoreError, restored_state};
+pub use vacancies::{Offer, Reply, Vacancy, Verdict};
 
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

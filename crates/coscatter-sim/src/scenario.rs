@@ -27,6 +27,8 @@ pub enum FaultMix {
     Disaster,
     /// Most disks fail, and their ranks crash meanwhile. No seed chooses this itself.
     DiskFailure,
+    /// Whole hosts go down or are cut off, and spares take them over: no block may be lost. No seed chooses this itself.
+    Spares,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
     Hostile,
 }
@@ -166,6 +168,10 @@ impl Scenario {
                 (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
             }
             None if options.beyond_budget => even_places(rng.usize(2..=4), rng.usize(1..=3)),
+            None if fault_mix == Spares => {
+                let each = rng.usize(1..=3);
+                even_places(each * rng.pick(&[3, 4, 5, 6, 6, 7, 11]), each)
+            }
             None => places(rng),
         };
         let size = places.len();
@@ -173,7 +179,7 @@ impl Scenario {
             options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
         let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
         let mut job_config = job_config(rng, size as u32, heavy);
-        if options.checkpoints {
+        if options.checkpoints || fault_mix == Spares {
             job_config.durability = Durability::Stored;
         }
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
@@ -335,7 +341,7 @@ fn habits(rng: &mut Rng, fault_mix: FaultMix, pace: Duration, keep: u32) -> Habi
         blunder: free && rng.one_in(3),
         dawdle: free && rng.one_in(5),
         give_up: free && rng.one_in(3),
-        close_at: (free && rng.one_in(8)).then(|| rng.u64(1..8)),
+        close_at: (free && fault_mix != FaultMix::Spares && rng.one_in(8)).then(|| rng.u64(1..8)),
         ..Habits::default()
     }
 }

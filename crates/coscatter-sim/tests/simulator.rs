@@ -114,6 +114,12 @@ fn jobs_in_a_storm_take_checkpoints_and_restore_from_them() {
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_grant_to_a_spare_that_asks_no_holder_is_caught() {
+    is_caught(Bug::HastyGrant, FaultMix::Spares, "leaves no holder");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_livelock_is_caught() {
     is_caught(Bug::Livelock, FaultMix::Mild, "spinning");
 }

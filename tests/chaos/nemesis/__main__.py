@@ -9,11 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import launcher, scenes
+from . import launcher, scenes, spares
 from .faults import Strike
 from .job import RECORDS, Broken, Job
 from .machines import Disk
-from .topologies import LAUNCHED, topology_of
+from .topologies import LAUNCHED, SPARES, topology_of
 
 # For each kind: how often it comes, and whom it takes.
 KINDS = {
@@ -145,6 +145,8 @@ def main(client, folder, seed, seconds, *kinds):
     try:
         if topology in LAUNCHED:
             launcher.run(topology, int(seed), client, folder, float(seconds))
+        elif topology in SPARES:
+            spares.run(spares.Cluster(topology, int(seed), client, folder), float(seconds), kinds)
         else:
             direct(Job(topology, int(seed), client, folder), float(seconds), kinds)
     except Broken as broken:

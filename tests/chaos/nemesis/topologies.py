@@ -215,6 +215,9 @@ STALLS = [Topology("4x2-stalls", (2,) * 4, **LIGHT, scenes=("a_disk_stalls_befor
 FIRST_RESTORE_SEED = 19_000_000
 MOVING = {**REPAIRING, "scenes": ("the_job_moves_to_copies",)}
 RESTORES = [Topology("2x2-restores", (2, 2), **MOVING), Topology("4x2-restores", (2,) * 4, **MOVING)]
+# Each host has a launcher, and spares take over those that are lost.
+FIRST_SPARE_SEED = 21_000_000
+SPARES = [Topology("6x2-spares", (2,) * 6, **LIGHT), Topology("6x1-spares", (1,) * 6, **LIGHT, keep=2)]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -237,6 +240,7 @@ RANGES = {
     FIRST_LONE_SEED: LONE_RETRIES,
     FIRST_STALL_SEED: STALLS,
     FIRST_RESTORE_SEED: RESTORES,
+    FIRST_SPARE_SEED: SPARES,
 }
 
 

@@ -185,6 +185,8 @@ pub struct Summary {
     pub plan_share: Option<f64>,
     pub memory: Memory,
     pub failed_rounds: u64,
+    /// The blocks that a read-back found on no disk.
+    pub lost_blocks: u64,
     pub wrong_cells: u64,
     pub correct: bool,
 }
@@ -344,7 +346,7 @@ impl Memory {
 }
 
 impl Summary {
-    pub fn new(steps: &[Step], failed_rounds: u64, correct: bool) -> Summary {
+    pub fn new(steps: &[Step], failed_rounds: u64, lost_blocks: u64, correct: bool) -> Summary {
         let timed = || steps.iter().filter(|step| !step.warmup);
         let worst = |figure: fn(&Step) -> Option<f64>| timed().filter_map(figure).reduce(f64::max);
         let median_seconds = median(timed().map(|step| step.seconds));
@@ -368,6 +370,7 @@ impl Summary {
             plan_share: worst(|step| step.plan_share),
             memory: Memory::fullest(steps.iter().map(|step| step.memory)),
             failed_rounds,
+            lost_blocks,
             wrong_cells: steps.iter().map(|step| step.wrong_cells).sum(),
             correct,
         }

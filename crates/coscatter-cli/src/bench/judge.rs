@@ -18,6 +18,7 @@ pub struct Judge {
     failed_rounds: u64,
     last_fault: Option<coscatter::Fault>,
     correct: bool,
+    lost_blocks: u64,
 }
 
 impl Judge {
@@ -35,6 +36,7 @@ impl Judge {
             failed_rounds: 0,
             last_fault: None,
             correct: true,
+            lost_blocks: 0,
         })
     }
 
@@ -73,7 +75,18 @@ impl Judge {
         }
         let same = read.lost_blocks == 0 && read.expected.as_ref() == Some(&read.digest);
         self.print(&Record::ReadBack { same, of: &read });
-        self.correct &= same || (read.lost_blocks > 0 && self.durability == Durability::Bare);
+        self.correct &= same || read.lost_blocks > 0;
+        self.lost_blocks += read.lost_blocks;
+    }
+
+    /// A bare job loses the blocks of each rank that dies. In a stored one, a loss must not pass unnoticed.
+    pub fn check_losses(&self) -> anyhow::Result<()> {
+        let lost = if self.durability == Durability::Bare { 0 } else { self.lost_blocks };
+        anyhow::ensure!(
+            lost == 0,
+            "every answer was right, but {lost} stored block(s) were lost with all their copies"
+        );
+        Ok(())
     }
 
     /// Retries that fail for the same reason are counted, but not printed.
@@ -86,7 +99,7 @@ impl Judge {
     }
 
     pub fn summarise(&mut self) {
-        let summary = Summary::new(&self.steps, self.failed_rounds, self.correct);
+        let summary = Summary::new(&self.steps, self.failed_rounds, self.lost_blocks, self.correct);
         self.print(&Record::Summary(&summary));
     }
 }

@@ -53,7 +53,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let ended = bench.persevere();
     bench.judge.iter_mut().for_each(Judge::summarise);
     match ended {
-        Ok(()) => Ok(ExitCode::SUCCESS),
+        Ok(()) => bench.judge.iter().try_for_each(Judge::check_losses).map(|()| ExitCode::SUCCESS),
         Err(error) if error.fault().is_some_and(is_final) => {
             // All ranks have heard the same, so they can leave in order, and one a host can say why.
             let _ = world.close();

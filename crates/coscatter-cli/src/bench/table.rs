@@ -120,12 +120,16 @@ fn footing(summary: &Summary) -> String {
         [peak_bytes, bound_bytes, resident_bytes, shared_bytes, socket_bytes].map(mebibytes);
     let passed = if peak_bytes > bound_bytes { "PAST" } else { "within" };
     let verdict = if summary.correct { "every check passed" } else { "A CHECK FAILED" };
+    let lost = match summary.lost_blocks {
+        0 => String::new(),
+        blocks => format!(", but {blocks} block(s) were lost"),
+    };
     format!(
         "# {steps} timed steps: median {median} s, worst {worst} s{x_floor}\n\
          # seconds of the mean rank: {stages}\n\
          {first_sent}{last_host}\
          # memory of rank {rank}, the fullest: {peak} MiB, {passed} its bound of {bound} \
          (resident {resident}, of which shared {shared}; sockets {sockets})\n\
-         # {failed_rounds} failed rounds, {wrong_cells} wrong cells: {verdict}\n"
+         # {failed_rounds} failed rounds, {wrong_cells} wrong cells: {verdict}{lost}\n"
     )
 }

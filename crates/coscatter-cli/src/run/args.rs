@@ -9,6 +9,7 @@ const SEVERAL: &str = "Several machines";
 const FAULTS: &str = "Faults";
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("place").args(["node", "first_rank", "spare"]))]
 pub struct Args {
     /// How many ranks to start on this machine
     #[arg(short = 'n', long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -29,13 +30,13 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT,...", help_heading = SEVERAL)]
     pub seeds: Option<String>,
     /// How many machines there are, each with the same number of ranks
-    #[arg(long, requires = "node", conflicts_with_all = ["size", "first_rank"], help_heading = SEVERAL)]
+    #[arg(long, requires = "place", conflicts_with_all = ["size", "first_rank"], help_heading = SEVERAL)]
     nodes: Option<u32>,
     /// Which of them this is, from 0
     #[arg(long, requires = "nodes", help_heading = SEVERAL)]
     node: Option<u32>,
     /// For unequal machines: how many ranks the whole job has
-    #[arg(long, requires = "first_rank", help_heading = SEVERAL)]
+    #[arg(long, requires = "place", help_heading = SEVERAL)]
     size: Option<u32>,
     /// For unequal machines: the lowest rank of this one
     #[arg(long, requires = "size", value_name = "RANK", help_heading = SEVERAL)]
@@ -55,6 +56,10 @@ pub struct Args {
     // Off, since a program that can't resume would begin again in a running job. With it a job outlives a crash: 40 jobs
     // took 315 kills, all with the right bits (journal/tidewater.md). Turn it on for a program that resumes.
     pub max_restarts: u32,
+    /// Start no rank yet: wait until the job loses a machine, and take over its ranks, if they are at most -n.
+    /// Give it in place of --node or --first-rank
+    #[arg(long, help_heading = FAULTS)]
+    pub spare: bool,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
     pub restart_on: RestartOn,
@@ -100,12 +105,18 @@ pub struct Place {
     pub first_rank: u32,
     pub ranks: u32,
     pub size: u32,
+    /// It learns its ranks from the job.
+    pub is_spare: bool,
 }
 
 impl Args {
     pub fn place(&self) -> Result<Place> {
         let ranks = self.ranks;
         let (first_rank, size) = match self.node.zip(self.nodes) {
+            _ if self.spare => {
+                let size = self.nodes.map_or(self.size, |nodes| nodes.checked_mul(ranks));
+                (0, size.context("a spare needs the job's size, as --nodes or --size")?)
+            }
             Some((node, nodes)) => {
                 ensure!(node < nodes, "--node counts from 0, so it must be less than --nodes {nodes}");
                 let size = nodes.checked_mul(ranks).context("--nodes times --ranks is too many ranks")?;
@@ -118,14 +129,14 @@ impl Args {
             "{ranks} ranks from --first-rank {first_rank} don't fit in --size {size}"
         );
         ensure!(self.hosts.unwrap_or(1) <= ranks, "--hosts must be at most the {ranks} ranks");
-        Ok(Place { first_rank, ranks, size })
+        Ok(Place { first_rank, ranks, size, is_spare: self.spare })
     }
 }
 
 impl Place {
     /// Whether other launchers start some of the ranks.
     pub fn is_partial(&self) -> bool {
-        self.ranks < self.size
+        self.ranks < self.size || self.is_spare
     }
 
     /// The name of the pretend host of this machine's `local`th rank. Neighbouring ranks share a host.

@@ -15,6 +15,7 @@ mod nesting;
 mod output;
 mod port;
 mod process;
+mod standby;
 mod store;
 mod supervisor;
 

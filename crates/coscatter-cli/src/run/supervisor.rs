@@ -5,6 +5,7 @@ use super::input::Input;
 use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
+use super::standby::{self, Standby, Waited};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
 use coscatter::observe::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded, remove_stale_ids};
@@ -39,9 +40,16 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
 
     let output = Output::start().context("cannot start copying output")?;
     let descendants = Descendants::adopt()?;
-    let mut job = Job::new(&args.run, &output)?;
-    let code = job.run(&signals, launcher_lives);
-    let was_asked_to_stop = job.is_asked_to_stop;
+    let (code, was_asked_to_stop) = if args.run.spare {
+        stand_by(&args.run, &output, &signals, launcher_lives).unwrap_or_else(|error| {
+            output.note(format_args!("{error:#}"));
+            (1, false)
+        })
+    } else {
+        let ranks = Vec::from_iter((args.run.place()?.first_rank..).take(args.run.ranks as usize));
+        let mut job = Job::new(&args.run, &output, ranks, None)?;
+        (job.run(&signals, launcher_lives), job.is_asked_to_stop)
+    };
     drop(descendants);
     remove_stale_ids();
     if let Some(ours) =
@@ -64,6 +72,30 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
         signal != Some(HURRY) && limited_since.is_none_or(|since| since.elapsed() < args.run.grace)
     });
     Ok(if code == 0 { delivered.err().map_or(0, Undelivered::exit_code) } else { code }.into())
+}
+
+/// Runs a spare, and gives its exit code, and whether it was asked to stop.
+fn stand_by(
+    args: &Args,
+    output: &Output,
+    signals: &Receiver<i32>,
+    launcher_lives: impl Fn() -> bool,
+) -> Result<(u8, bool)> {
+    let mut standby = Standby::new(args, output)?;
+    loop {
+        let ranks = match standby.wait(signals, &launcher_lives)? {
+            Waited::Granted(ranks) => ranks,
+            Waited::Ended(code) => return Ok((code, code > 128)),
+        };
+        remove_stale_ids();
+        let _descendants = Descendants::adopt()?;
+        let mut job = Job::new(args, output, ranks, Some(standby))?;
+        let code = job.run(signals, &launcher_lives);
+        match job.standby.take().filter(|_| job.has_lapsed) {
+            Some(again) => standby = again,
+            None => return Ok((code, job.is_asked_to_stop)),
+        }
+    }
 }
 
 fn signal_channel() -> Result<Receiver<i32>> {
@@ -104,6 +136,11 @@ enum Phase {
 struct Job<'a> {
     args: &'a Args,
     place: Place,
+    /// In ascending order.
+    ranks: Vec<u32>,
+    /// A spare's, until its ranks have joined.
+    standby: Option<Standby<'a>>,
+    has_lapsed: bool,
     machine: String,
     output: &'a Output,
     alive: HashMap<Pid, Incarnation>,
@@ -124,18 +161,28 @@ struct Job<'a> {
 }
 
 impl<'a> Job<'a> {
-    fn new(args: &'a Args, output: &'a Output) -> Result<Job<'a>> {
+    fn new(
+        args: &'a Args,
+        output: &'a Output,
+        ranks: Vec<u32>,
+        standby: Option<Standby<'a>>,
+    ) -> Result<Job<'a>> {
         let machine = env::var("COSCATTER_HOST")
             .ok()
             .filter(|name| !name.is_empty())
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
-        let superseded = (args.max_restarts > 0).then(Superseded::new).transpose();
-        let place = args.place()?;
+        let superseded = (args.max_restarts > 0 || args.spare)
+            .then(|| Superseded::new(standby.as_ref().map_or(&[], Standby::voters)))
+            .transpose();
+        let place = Place { first_rank: ranks[0], ranks: ranks.len() as u32, ..args.place()? };
         let may_restart_reader = args.max_restarts > 0 && place.first_rank == 0;
         let input = if may_restart_reader { Input::for_restarts() } else { Ok(Input::Inherited) };
         Ok(Job {
             args,
             place,
+            ranks,
+            standby,
+            has_lapsed: false,
             input: input.context("cannot keep the input for a restart")?,
             machine,
             output,
@@ -155,7 +202,7 @@ impl<'a> Job<'a> {
     /// Returns the job's exit code. Whoever is still alive then is for the caller to kill.
     fn run(&mut self, signals: &Receiver<i32>, launcher_lives: impl Fn() -> bool) -> u8 {
         const KILLED: u8 = 128 + Signal::KILL.as_raw() as u8;
-        for rank in (self.place.first_rank..).take(self.place.ranks as usize) {
+        for rank in self.ranks.clone() {
             if !launcher_lives() || !self.start(Incarnation { rank, restarts: 0 }) {
                 return self.code.unwrap_or(KILLED);
             }
@@ -163,12 +210,16 @@ impl<'a> Job<'a> {
         while self.has_groups() && launcher_lives() {
             let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
             let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
-            match signals.recv_timeout(patience).ok() {
+            if !self.may_go_on() {
+                return KILLED;
+            }
+            let turn = if self.standby.is_some() { standby::TURN } else { Duration::MAX };
+            match signals.recv_timeout(patience.min(turn)).ok() {
                 Some(SIGCHLD) => self.reap(),
                 // A second Ctrl-C does not wait.
                 Some(HURRY) => break,
                 Some(signal) => self.pass_on(signal),
-                None if !self.ends.is_empty() => {}
+                None if !self.ends.is_empty() || turn < patience => {}
                 None if self.is_ending() => break,
                 None => {
                     self.output.note(format_args!("ending the {} rank(s) still running", self.alive.len()));
@@ -203,6 +254,20 @@ impl<'a> Job<'a> {
             }
         }
         self.code.unwrap_or(0)
+    }
+
+    /// A spare's ranks must not join once its lease is over: the job may count on the old ones' blocks again.
+    fn may_go_on(&mut self) -> bool {
+        let has_lapsed = self.standby.as_mut().is_some_and(|standby| !standby.renew());
+        self.standby.take_if(|_| self.superseded.as_ref().is_some_and(Superseded::has_joined));
+        if has_lapsed && self.standby.is_some() {
+            self.output.note(format_args!(
+                "the job has not renewed the takeover, so these ranks are ended before they join"
+            ));
+            self.has_lapsed = self.phase == Phase::Running;
+            return false;
+        }
+        true
     }
 
     /// The process groups of the ranks that are not done with.
@@ -334,7 +399,7 @@ impl<'a> Job<'a> {
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
         command.envs(self.superseded.as_ref().map(Superseded::variable));
-        let local = rank - self.place.first_rank;
+        let local = self.ranks.partition_point(|&lower| lower < rank) as u32;
         if let Some(hosts) = self.args.hosts {
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
         }

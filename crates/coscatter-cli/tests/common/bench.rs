@@ -57,7 +57,7 @@ impl Bench {
     }
 }
 
-fn has_room(folder: &Path) -> bool {
+pub fn has_room(folder: &Path) -> bool {
     rustix::fs::statvfs(folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize > 4 << 30)
 }
 

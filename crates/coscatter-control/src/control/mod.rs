@@ -7,6 +7,7 @@ mod beside;
 mod newcomers;
 mod recovering;
 mod saving;
+mod spares;
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
 use crate::history::state::{Epoch, Memory, Origin};
@@ -16,6 +17,7 @@ use crate::membership::fencing::Claim;
 use crate::membership::members::decode_state;
 use crate::membership::store_kind::StoreKind;
 use crate::recovery::{Attempt, Ballot, PendingConfig, Step};
+use crate::vacancies::Vacancies;
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
@@ -102,6 +104,7 @@ pub struct Control {
     resave: Option<(Time, Saver)>,
     cannot_save: bool,
     beside: Vec<OtherStore>,
+    vacancies: Box<Vacancies>,
     out: VecDeque<Output>,
 }
 
@@ -160,6 +163,7 @@ impl Control {
             resave: None,
             cannot_save: false,
             beside: Vec::new(),
+            vacancies: Box::default(),
             out,
         }
     }

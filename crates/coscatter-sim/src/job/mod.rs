@@ -21,9 +21,11 @@ use crate::net::{Life, MemberInfos, Net, seed_address};
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
 use coscatter_base::{Finish, HostName, Incarnation, MemberInfo, Rank, Roster, Settings, Stop, Time};
+use coscatter_control::{Offer, Reply};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::Region;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -282,6 +284,14 @@ impl Job {
             self.processes[pid].inbox.push(event);
             self.wake(pid, Time::ZERO);
         }
+    }
+
+    /// Makes the offer of a spare on `machine` to whoever listens at `address`.
+    pub fn offer(&mut self, machine: usize, address: SocketAddr, offer: &Offer) -> Option<Reply> {
+        let pid = self.net.reach(self.agenda.now, machine, address).filter(|&pid| self.is_running(pid))?;
+        self.wake(pid, Time::ZERO);
+        let process = &mut self.processes[pid];
+        process.node.as_mut()?.answer_spare(self.agenda.now - process.born, offer)
     }
 
     /// Passes on what a caller has asked for.

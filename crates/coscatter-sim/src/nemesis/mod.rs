@@ -5,6 +5,7 @@ mod callers;
 mod crash_in_recovery;
 mod faults;
 mod partition;
+mod spares;
 mod victims;
 
 use crate::agenda::{Draw, Due, Pid, ms};
@@ -77,6 +78,8 @@ enum Step {
     /// The next fault is aimed only once this has been seen.
     ExpectCommit(Recovery),
     Caller(callers::Errand),
+    /// The spares offer themselves.
+    Offer,
 }
 
 pub struct Nemesis {
@@ -89,6 +92,7 @@ pub struct Nemesis {
     impatient_at: Option<Time>,
     /// The deaths that the next strike follows.
     chain: Chain,
+    episode: Option<spares::Episode>,
 }
 
 impl Nemesis {
@@ -122,6 +126,7 @@ impl Nemesis {
             steps: Vec::new(),
             impatient_at: None,
             chain: Chain::default(),
+            episode: None,
         };
         job.net.fickle =
             matches!(scenario.fault_mix, FaultMix::Storm | FaultMix::DuplicateRank | FaultMix::Hostile)
@@ -163,7 +168,7 @@ impl Nemesis {
         }
         while let Some(at) = self.steps.iter().position(|(at, _)| *at <= now) {
             let step = self.steps.remove(at).1;
-            job.say(1, || format!("nemesis: {step:?}"));
+            job.say(1 + u8::from(matches!(step, Step::Offer)), || format!("nemesis: {step:?}"));
             self.take(job, step)?;
         }
         Ok(())
@@ -177,6 +182,8 @@ impl Nemesis {
                 self.shake(job, cued_by)
             }
             Step::Strike(_) if job.scenario.fault_mix == FaultMix::Partition => self.partition(job),
+            Step::Strike(_) if job.scenario.fault_mix == FaultMix::Spares => self.lose_hosts(job),
+            Step::Offer => self.offer_spares(job)?,
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {
                 let disk = Disk::empty(&mut job.agenda.rng);

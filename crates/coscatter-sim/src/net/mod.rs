@@ -227,8 +227,12 @@ impl Net {
     pub fn deliver_post(&mut self, now: Time, number: usize) {
         let (from, to, ref mut message) = self.posts[number];
         let message = std::mem::take(message);
-        let listener =
-            self.listener(now, to).filter(|_| self.can_connect(self.ends[from].machine, machine_of(to)));
+        let listener = self.reach(now, self.ends[from].machine, to);
         self.arrived.extend(listener.map(|pid| (pid, Event::Post(message))));
+    }
+
+    /// The process that a connection from `machine` finds at `address`.
+    pub fn reach(&self, now: Time, machine: usize, address: SocketAddr) -> Option<Pid> {
+        self.listener(now, address).filter(|_| self.can_connect(machine, machine_of(address)))
     }
 }

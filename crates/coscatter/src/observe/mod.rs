@@ -8,6 +8,7 @@ mod line;
 mod locator;
 mod observer;
 mod recorder;
+mod spare;
 mod superseded;
 
 pub use crate::bootstrap::config::{
@@ -16,11 +17,13 @@ pub use crate::bootstrap::config::{
 pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::transport::{ask, ranks_here};
-pub use coscatter_base::{Busy, Finish, Limit, Straggler};
+pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
+pub use coscatter_control::{Vacancy, Verdict};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use line::{Committed, Line, Place};
 pub use locator::{Job, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
 pub(crate) use observer::Observer;
+pub use spare::Spare;
 pub use superseded::Superseded;

@@ -11,6 +11,7 @@ use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
 use coscatter_core::node::{Answer, Notice, Stop};
 use coscatter_data::combine::Block;
+use std::net::SocketAddr;
 use std::time::SystemTime;
 
 pub(crate) struct Observer {
@@ -18,7 +19,9 @@ pub(crate) struct Observer {
     recorder: Option<Recorder>,
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
-    if_superseded: Option<Entry>,
+    for_launcher: Option<Entry>,
+    /// The voters that its launcher has last heard of.
+    pub contacts: Vec<SocketAddr>,
     _locator: Option<CloseOnFork<std::fs::File>>,
 }
 
@@ -30,19 +33,24 @@ impl Observer {
             Recorder::start(folder.join(name))
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
+        let for_launcher = Entry::from_env();
         Ok(Observer {
             rank: Rank(config.rank as u32),
             recorder,
             last_failed: Round(0),
-            if_superseded: Entry::from_env(),
+            contacts: for_launcher.as_ref().map(Entry::voters).unwrap_or_default(),
+            for_launcher,
             _locator: locator::wear(config),
         })
     }
 
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {
         match notice {
-            Notice::Roster(roster) => self.record(|| Line::Place(place(self.rank, roster, history))),
-            Notice::Stopped(Stop::Superseded { .. }) => self.if_superseded.iter().for_each(Entry::write),
+            Notice::Roster(roster) => {
+                self.for_launcher.iter().for_each(|entry| entry.note_epoch(roster));
+                self.record(|| Line::Place(place(self.rank, roster, history)))
+            }
+            Notice::Stopped(Stop::Superseded { .. }) => self.for_launcher.iter().for_each(Entry::write),
             // Only the answer to the call itself has statistics.
             Notice::Answer(_, Answer::Committed { record, block: Some(block), stats })
                 if **stats != Stats::default() =>

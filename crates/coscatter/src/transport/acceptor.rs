@@ -27,6 +27,8 @@ pub(super) enum Arrival {
     Post(Bytes),
     Neighbour(Neighbour),
     Asker(Handshake),
+    /// With its offer.
+    Spare(Handshake, Vec<u8>),
 }
 
 /// A rank that has asked for a link, and waits for the verdict.
@@ -185,12 +187,13 @@ impl Acceptor {
     }
 
     fn hear_hello(&mut self, context: &Context, node: &dyn Directory, number: usize, mut visitor: Silent) {
-        let hello = match visitor.handshake.hear(&context.key, &[Word::Link, Word::Post, Word::Ask]) {
-            Ok(Some(hello)) => hello,
-            Ok(None) => return drop(self.silent.insert(number, visitor)),
-            Err(Failure::Foreign) => return visitor.handshake.rebuff(),
-            Err(_) => return,
-        };
+        let hello =
+            match visitor.handshake.hear(&context.key, &[Word::Link, Word::Post, Word::Ask, Word::Offer]) {
+                Ok(Some(hello)) => hello,
+                Ok(None) => return drop(self.silent.insert(number, visitor)),
+                Err(Failure::Foreign) => return visitor.handshake.rebuff(),
+                Err(_) => return,
+            };
         let Silent { mut handshake, local, .. } = visitor;
         // An overheard hello can be replayed, but it is worth only one place.
         let hello_tag = handshake.last_tag();
@@ -216,7 +219,7 @@ impl Vouched {
         if self.post.is_none() && handshake.hear(&context.key, &[Word::Proof])?.is_none() {
             return Ok(false);
         }
-        if hello.word != Word::Post {
+        if !matches!(hello.word, Word::Post | Word::Offer) {
             return Ok(true);
         }
         let length = hello.bytes as usize;
@@ -231,6 +234,9 @@ impl Vouched {
             return Arrival::Asker(self.caller.handshake);
         }
         let Some(post) = self.post else { return Arrival::Neighbour(self.caller) };
+        if self.caller.hello.word == Word::Offer {
+            return Arrival::Spare(self.caller.handshake, post);
+        }
         self.caller.handshake.socket.reset();
         Arrival::Post(post.into())
     }

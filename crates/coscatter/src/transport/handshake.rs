@@ -2,17 +2,17 @@
 //!
 //! | from | message | shows that |
 //! |---|---|---|
-//! | dialler | `Link`, `Post` or `Ask` | somebody once knew the key: enough to outrank idle strangers |
+//! | dialler | `Link`, `Post`, `Ask` or `Offer` | somebody once knew the key: enough to outrank idle strangers |
 //! | acceptor | `Challenge` | the acceptor knows it now, and who it is |
 //! | dialler | `Proof` | the dialler knows it now |
 //! | acceptor | `Welcome`, `Crossed` or `Unwelcome` | whether there is a link (a post gets no verdict) |
-//! | acceptor | `Answer`, after an `Ask` | the length of the overview that follows |
+//! | acceptor | `Answer`, after an `Ask` or an `Offer` | the length of the overview or the reply that follows |
 //!
 //! All messages have one size. Each holds a fresh nonce, and a tag over itself and the tag before it. So
 //! a tag covers all that was said, and fits no other connection, and no other place in this one.
 //!
 //! Anybody can take a seed's port and pass its handshakes on. So a post or an answer, the *body*, is XORed with
-//! keyed BLAKE3 output and followed by a tag, both made from the handshake's last tag. A connection has one body at most.
+//! keyed BLAKE3 output and followed by a tag, both made from the handshake's last tag. A message comes between any two bodies.
 
 use super::context::Identity;
 use super::socket::{Socket, if_ready};
@@ -50,9 +50,11 @@ pub(super) enum Word {
     /// A hello from outside the job, which asks what the rank is doing.
     Ask,
     Answer,
+    /// A hello from a spare machine, which announces its offer.
+    Offer,
 }
 
-const WORDS: [Word; 9] = [
+const WORDS: [Word; 10] = [
     Word::Link,
     Word::Post,
     Word::Challenge,
@@ -62,6 +64,7 @@ const WORDS: [Word; 9] = [
     Word::Unwelcome,
     Word::Ask,
     Word::Answer,
+    Word::Offer,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +73,7 @@ pub(super) struct Message {
     pub from: Identity,
     /// Whom a `Link` expects to find.
     pub to: Identity,
-    /// The length of a `Post` or an `Answer`, or the largest ring that a `Link` can afford.
+    /// The length of a `Post`, an `Offer` or an `Answer`, or the largest ring that a `Link` can afford.
     pub bytes: u32,
 }
 
@@ -309,7 +312,7 @@ mod tests {
         let fields = WORDS.map(|word| body(word).split_off(MAGIC.len())).concat();
         assert_eq!(
             (&MAGIC[..9], checksum(&[fields, sent].concat())),
-            (&b"coscatter"[..], 2_759_633_922),
+            (&b"coscatter"[..], 909_007_837),
             "the handshake has changed: raise `wire::VERSION` in coscatter-core, and put the new checksum here"
         );
     }

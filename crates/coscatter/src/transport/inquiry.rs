@@ -1,16 +1,19 @@
-//! Both ends of a question from outside the job: what is a rank doing?
+//! Both ends of a question from outside the job: what is a rank doing, or is there a vacancy for a spare?
 //!
 //! The rank answers with one write that never waits, and hangs up. So an asker, however slow, costs
 //! it nothing beyond a place at the acceptor.
 
+use super::Net;
 use super::handshake::{Failure, Handshake, Message, Word};
 use super::socket::{self, Socket, if_ready};
 use crate::bootstrap::key::Key;
 use crate::error::{Error, Result};
-use coscatter_base::codec::decode;
+use coscatter_base::codec::{decode, encode};
+use coscatter_control::{Offer, Reply};
 use coscatter_core::node::Overview;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use serde::de::DeserializeOwned;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
@@ -27,6 +30,37 @@ pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
     }
 }
 
+impl Net {
+    /// Gives each spare that has come the reply to its offer.
+    pub fn answer_spares(&mut self, mut reply_to: impl FnMut(&Offer) -> Option<Reply>) {
+        for (spare, offer) in self.spares.drain(..) {
+            if let Some(reply) = decode(&offer).ok().and_then(|offer| reply_to(&offer)) {
+                answer(&self.context.key, spare, &encode(&reply));
+            }
+        }
+    }
+}
+
+/// Why an offer has had no reply.
+pub(crate) enum Absence {
+    /// The machine is there, and no rank of this job listens at that port.
+    Refused,
+    Silent,
+}
+
+/// Makes a spare's offer to whichever rank listens at `address`.
+pub(crate) fn offer(
+    address: SocketAddr,
+    key: &Key,
+    offer: &Offer,
+    patience: Duration,
+) -> Result<Reply, Absence> {
+    converse(address, key, Some(&encode(offer)), patience).map_err(|failure| match failure {
+        Failure::Broken(error) if error.kind() != ErrorKind::ConnectionRefused => Absence::Silent,
+        _ => Absence::Refused,
+    })
+}
+
 /// Asks whichever rank listens at `address`, its own or a seed's, for its view of the job.
 ///
 /// A rank answers while its caller computes, while it joins and while its job is stuck.
@@ -34,7 +68,7 @@ pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
 /// # Errors
 /// [`Error::Io`] if nobody listens there, has this key, or answers within `patience`.
 pub fn ask(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overview> {
-    converse(address, key, patience).map_err(|failure| {
+    converse(address, key, None, patience).map_err(|failure| {
         let why = match failure {
             Failure::Broken(error) if error.kind() == ErrorKind::TimedOut => {
                 format!("no answer in {patience:?}; that rank may be paused, or its host down")
@@ -46,15 +80,26 @@ pub fn ask(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overvie
     })
 }
 
-fn converse(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overview, Failure> {
+fn converse<T: DeserializeOwned>(
+    address: SocketAddr,
+    key: &Key,
+    offer: Option<&[u8]>,
+    patience: Duration,
+) -> Result<T, Failure> {
     let mut line = Handshake::new(Socket::connect(address)?);
     let mut waiter = Waiter { poll: Poll::new()?, began: Instant::now(), patience };
     let (fd, interest) = (line.socket.as_fd().as_raw_fd(), Interest::READABLE | Interest::WRITABLE);
     waiter.poll.registry().register(&mut SourceFd(&fd), Token(0), interest)?;
 
-    waiter.until(|| Ok(if_ready(line.say(key, &Message::of(Word::Ask), &[]))?))?;
+    let hello = offer
+        .map_or(Message::of(Word::Ask), |it| Message { bytes: it.len() as u32, ..Message::of(Word::Offer) });
+    waiter.until(|| Ok(if_ready(line.say(key, &hello, &[]))?))?;
     waiter.until(|| line.hear(key, &[Word::Challenge]))?;
     line.say(key, &Message::of(Word::Proof), &[])?;
+    if let Some(offer) = offer {
+        let mut sent = 0;
+        waiter.until(|| Ok(line.send_body(key, offer, &mut sent)?.then_some(())))?;
+    }
     let header = waiter.until(|| line.hear(key, &[Word::Answer]))?;
     let length = (header.bytes as usize).min(MAX_ANSWER_BYTES);
     let mut bytes = Vec::new();

@@ -29,7 +29,7 @@ mod stand_in;
 pub(crate) mod tests;
 
 pub(crate) use context::Directory;
-pub(crate) use inquiry::ranks_with_sockets;
+pub(crate) use inquiry::{Absence, offer, ranks_with_sockets};
 pub use inquiry::{ask, ranks_here};
 pub(crate) use stand_in::StandIn;
 
@@ -80,6 +80,8 @@ pub(crate) struct Net {
     acceptor: Acceptor,
     links: Links,
     posts: Posts,
+    /// The spares that have come in this turn.
+    spares: Vec<(handshake::Handshake, Vec<u8>)>,
     /// Neighbours have been asked to signal what they write.
     armed: bool,
     /// [`Net::has_traffic`] has left the next turn its `events`.
@@ -125,6 +127,7 @@ impl Net {
             acceptor: Acceptor::new(listeners, places),
             links: Links::new(&config.job_config),
             posts: Posts::new(places, bypass::Meeting::new(&context.key, &config.seeds)),
+            spares: Vec::new(),
             armed: false,
             has_polled: false,
             polled_at: Instant::now(),
@@ -340,6 +343,7 @@ impl Net {
                 Arrival::Post(message) => deliver.push(Event::Post(message)),
                 Arrival::Neighbour(neighbour) => self.links.admit(context, node, neighbour),
                 Arrival::Asker(asker) => inquiry::answer(&context.key, asker, &node.overview()),
+                Arrival::Spare(spare, offer) => self.spares.push((spare, offer)),
             }
         }
         self.links.read(node, deliver);

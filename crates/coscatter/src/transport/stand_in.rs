@@ -56,6 +56,8 @@ impl StandIn {
                 Arrival::Asker(asker) => inquiry::answer(&context.key, asker, &view.overview()),
                 // Some rank is joining, and needs the seeds in the hands of one that passes member infos on.
                 Arrival::Post(_) | Arrival::Neighbour(_) => acceptor.give_up_seeds(),
+                // It offers itself again.
+                Arrival::Spare(..) => {}
             }
         }
     }

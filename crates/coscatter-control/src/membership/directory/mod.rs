@@ -74,6 +74,8 @@ pub(crate) struct Directory {
     own: Contender,
     pub world: worlds::World,
     seeds: Vec<SocketAddr>,
+    /// Ranks that its launcher has named. They are greeted too, until this process has begun an epoch.
+    pub contacts: Vec<SocketAddr>,
     /// Who is taken to be each of the other ranks. Boxed, since a B-tree that is filled in order is half empty.
     seats: BTreeMap<Rank, Box<MemberSlot>>,
     /// Some members of the last epoch, as this rank's disk has them, until it joins another.
@@ -128,6 +130,7 @@ impl Directory {
             own: Contender::new(member_info, job),
             world: worlds::World::default(),
             seeds,
+            contacts: Vec::new(),
             recalled: Vec::new(),
             lineage: Vec::new(),
             enrolled: Vec::new(),
@@ -258,6 +261,7 @@ impl Directory {
         self.own.begin(epoch);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
         self.store.begin();
+        self.contacts.clear();
     }
 
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.

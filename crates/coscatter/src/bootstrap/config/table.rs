@@ -78,6 +78,7 @@ const BUGS: &[(&str, coscatter_base::Bug)] = {
         ("uncommitted-read", Bug::UncommittedRead),
         ("inexact-sum", Bug::InexactSum),
         ("failed-repair", Bug::FailedRepair),
+        ("hasty-grant", Bug::HastyGrant),
     ]
 };
 

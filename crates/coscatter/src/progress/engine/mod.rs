@@ -116,6 +116,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
             let mut node = Node::new(settings, boot);
             node.set_world(world, is_one_of_several);
+            node.set_contacts(observer.contacts.clone());
             node.set_names_store(is_stored && names_store);
             node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);

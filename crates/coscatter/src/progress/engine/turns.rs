@@ -141,6 +141,7 @@ impl Engine {
                 }
             }
         }
+        self.net.answer_spares(|offer| self.node.answer_spare(now, offer));
         // Votes, credit and echoes leave before the computing, not a millisecond later.
         self.carry_out(driver);
         self.report_shortage(now, room.denied_bytes());

@@ -1,0 +1,232 @@
+"""Jobs with a launcher on each machine, and spares. The nemesis only strikes and heals: it never starts a rank."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import json
+import os
+import random
+import re
+import secrets
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+from checker.faults import recovery_limit
+from checker.hosts import Hosts
+
+from .faults import SILENCE
+from .job import RECORDS, Broken, Follower
+from .machines import SCRATCH, Machine, make_switch, numbers, sh
+from .topologies import FIRST_SPARE_SEED, Topology
+
+SPARES = 4
+SCENES = ["partition", "kill", "pause_with_partner", "silence", "kill_two"]
+# A takeover is due within the timeout, this, and an election. So where none may come, a fault lasts as long.
+TAKEOVER = 5
+
+
+class Launcher:
+    """`coscatter run` on one machine, with a new store and a new host name."""
+
+    def __init__(self, cluster: Cluster, machine: Machine, host: int | None) -> None:
+        self.machine, self.first_host, self.name = machine, host, f"machine{next(numbers)}"
+        self.each, self.folder = cluster.topology.hosts[0], RECORDS / self.name
+        self.followers: dict[str, Follower] = {}
+        topology = cluster.topology
+        command = [*machine.enter, str(Path(cluster.client).with_name("coscatter")), "run", f"-n{self.each}"]
+        command += [f"--nodes={len(topology.hosts)}", "--spare" if host is None else f"--node={host}"]
+        command += [f"--store={SCRATCH / self.name}", "--", cluster.client, f"--records={self.folder}"]
+        command += (
+            f"--until=1e10 --seed={cluster.seed} --cells={topology.cells} --writes={topology.writes}".split()
+        )
+        self.folder.mkdir()
+        with open(self.folder / "launcher.log", "w") as log:
+            environment = os.environ | cluster.settings | {"COSCATTER_HOST": self.name}
+            self.child = subprocess.Popen(
+                command,
+                env=environment,
+                start_new_session=True,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def said(self) -> str:
+        return (self.folder / "launcher.log").read_text()
+
+    def host(self) -> int | None:
+        """Whose ranks it runs."""
+        taken = re.findall(r"taking over ranks? (\d+)|has not renewed", self.said())
+        return int(taken[-1]) // self.each if taken and taken[-1] else self.first_host
+
+    def processes(self) -> list[Follower]:
+        for path in self.folder.glob("*.record"):
+            self.followers.setdefault(path.stem, Follower(f"{self.name}/{path.stem}")).catch_up()
+        return list(self.followers.values())
+
+    def signal(self, number: int) -> None:
+        """To all that runs on its machine."""
+        for pid in sh("ip", "netns", "pids", self.machine.address).split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), number)
+
+
+class Cluster:
+    def __init__(self, topology: Topology, seed: int, client: str, folder: Path) -> None:
+        make_switch()
+        RECORDS.mkdir()
+        self.topology, self.seed, self.client, self.folder = topology, seed, client, folder
+        self.dice, self.count = random.Random(seed), len(topology.hosts)
+        self.hosts = Hosts([host for host, ranks in enumerate(topology.hosts) for _ in range(ranks)])
+        self.sides = itertools.count(seed - FIRST_SPARE_SEED)
+        machines = [Machine(it, self.count + SPARES, topology.mbit) for it in range(self.count + SPARES)]
+        self.settings = {
+            "COSCATTER_SEEDS": ",".join(f"{it.address}:7000" for it in machines[: SPARES + 1]),
+            "COSCATTER_KEY": secrets.token_hex(32),
+            "COSCATTER_TIMEOUT": f"{topology.timeout}s",
+            "COSCATTER_KEEP": str(topology.keep),
+        }
+        self.launchers = [Launcher(self, it, n if n < self.count else None) for n, it in enumerate(machines)]
+
+    def wait(self, condition: Callable[[], bool], what: str) -> None:
+        limit = recovery_limit(self.topology.timeout) + TAKEOVER
+        until = time.time() + limit
+        while not condition():
+            if time.time() > until:
+                raise Broken(f"{what} in {limit} s")
+            time.sleep(0.02)
+
+    def await_commit(self) -> None:
+        since = time.time()
+
+        def ranks() -> set[int]:
+            processes = (it for launcher in self.launchers for it in launcher.processes())
+            return {it.latest["start"]["rank"] for it in processes if it.committed_call > since}
+
+        self.wait(lambda: len(ranks()) == len(self.hosts.host_of), "rounds stopped committing: none")
+
+    def spares(self) -> list[Launcher]:
+        return [it for it in self.launchers if it.host() is None]
+
+    def launcher_of(self, host: int) -> Launcher:
+        return next(it for it in self.launchers if it.host() == host)
+
+    def ranks_of(self, hosts: Sequence[int]) -> list[int]:
+        return [rank for host in sorted(hosts) for rank in self.hosts.ranks[host]]
+
+    def can_replace(self, hosts: Sequence[int]) -> bool:
+        ranks = self.ranks_of(hosts)
+        return bool(self.hosts.may_lose_disks(ranks) and self.hosts.majority_without(ranks))
+
+    def log(self, fault: dict[str, Any]) -> None:
+        with open(self.folder / "faults.jsonl", "a") as log:
+            print(json.dumps(fault), file=log)
+
+    def suffer(self, kind: str, hosts: Sequence[int], strike: Callable[[list[Launcher]], list[Any]]) -> None:
+        """`strike` gives the ways to undo it. That is done once spares have the hosts, or have had the time to."""
+        self.await_commit()
+        spares, victims = self.spares(), [self.launcher_of(it) for it in hosts]
+        self.wait(lambda: all("has met" in it.said() for it in spares), "a spare did not find the job")
+        fault: dict[str, Any] = {
+            "kind": kind,
+            "with spares": kind,
+            "ranks": self.ranks_of(hosts),
+            "begin": time.time(),
+        }
+        undo = strike(victims)
+        fault["struck"] = time.time()
+
+        def starts() -> list[float]:
+            return [it.latest["start"]["t"] for spare in spares for it in spare.processes() if it.latest]
+
+        if is_replaced := self.can_replace(hosts):
+            self.wait(lambda: len(starts()) >= len(fault["ranks"]), f"no spare took over after {fault}")
+            fault |= {"kind": "kill" if kind == "kill" else "replace", "disks": "empty"}
+            self.log(
+                fault
+                | {"healing": min(starts()), "end": max(starts()), "fetch": self.topology.fetch_seconds()}
+            )
+            self.await_commit()
+            names = [name for it in victims for name in it.followers if undo]
+            fault = {"kind": "wake", "ranks": fault["ranks"], "names": names, "begin": time.time()}
+        else:
+            time.sleep(self.topology.timeout + TAKEOVER)
+        fault["healing"] = time.time()
+        for step in undo:
+            step()
+        if is_replaced:
+            self.wait(
+                lambda: all(it.child.poll() is not None for it in victims), "a replaced host did not end"
+            )
+            self.launchers = [
+                Launcher(self, it.machine, None) if it in victims else it for it in self.launchers
+            ]
+        self.log({"struck": fault["begin"]} | fault | {"end": time.time()})
+
+    def kill(self, count: int = 1) -> None:
+        def strike(victims: list[Launcher]) -> list[Any]:
+            for victim in victims:
+                victim.signal(signal.SIGKILL)
+            return []
+
+        choices = [it for it in itertools.combinations(range(self.count), count) if self.can_replace(it)]
+        self.suffer("kill", self.dice.choice([choices[0], self.dice.choice(choices)]), strike)
+
+    def kill_two(self) -> None:
+        self.kill(2)
+
+    def silence(self) -> None:
+        host = self.dice.choice([0, self.dice.randrange(self.count)])
+        self.suffer("silence", [host], lambda victims: [victims[0].machine.filter(**SILENCE)])
+
+    def pause_with_partner(self) -> None:
+        def strike(victims: list[Launcher]) -> list[Any]:
+            for victim in victims:
+                victim.signal(signal.SIGSTOP)
+            return [lambda it=it: it.signal(signal.SIGCONT) for it in victims]
+
+        owner = self.dice.choice(self.hosts.ranks)[0]
+        self.suffer("pause", [self.hosts.host_of[it] for it in (owner, self.hosts.partner(owner))], strike)
+
+    def partition(self) -> None:
+        """Each in turn, with half of the spares on either side."""
+        bits = 1 + next(self.sides) % (2 ** (self.count - 1) - 1)
+        sides = [[host for host in range(self.count) if bits >> host & 1 == side] for side in (0, 1)]
+
+        def strike(victims: list[Launcher]) -> list[Any]:
+            inside = victims + self.spares()[: SPARES // 2]
+            outside = ", ".join(it.machine.address for it in self.launchers if it not in inside)
+            rules = {
+                "arriving": f"ip saddr {{ {outside} }} drop",
+                "leaving": f"ip daddr {{ {outside} }} drop",
+            }
+            return [it.machine.filter(**rules) for it in inside]
+
+        self.suffer(
+            "partition", next(it for it in sides if self.hosts.majority_without(self.ranks_of(it))), strike
+        )
+
+
+def run(cluster: Cluster, seconds: float, kinds: Sequence[str]) -> None:
+    cluster.await_commit()
+    until, scenes = time.time() + seconds, [it for it in SCENES if it in kinds] or SCENES
+    for scene in itertools.cycle([scenes[0], *cluster.dice.sample(scenes[1:], len(scenes) - 1)]):
+        getattr(cluster, scene)()
+        if time.time() > until:
+            break
+    cluster.await_commit()
+    cluster.wait(
+        lambda: all("has met" in it.said() for it in cluster.spares()), "a spare did not find the job"
+    )
+    for launcher in cluster.launchers:
+        (launcher.folder / "close").touch()
+    cluster.wait(
+        lambda: all(it.child.poll() == 0 for it in cluster.launchers), "not all launchers ended well"
+    )
+    if any("panicked at" in it.read_text() for it in RECORDS.glob("*/launcher.log")):
+        raise Broken("a launcher's log has a panic")
