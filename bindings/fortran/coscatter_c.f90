@@ -17,6 +17,7 @@ module coscatter_c
     real(c_double) :: deadline_s = 0
     type(c_ptr) :: out = c_null_ptr
     integer(c_size_t) :: out_count = 0
+    logical(c_bool) :: unstored = .false.
   end type
 
   type, bind(C) :: c_block

@@ -10,7 +10,7 @@
 #if IN_ROUNDS
 GENERIC(coscatter_scatter)
   subroutine SPECIFIC(coscatter_scatter)( &
-    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat, out)
+    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat, out, stored)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -23,6 +23,7 @@ GENERIC(coscatter_scatter)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: stored
     VALUE_TYPE, intent(inout), optional, target :: out(..)
 #ifdef BODIES
     type(argument) :: indices, given
@@ -32,7 +33,8 @@ GENERIC(coscatter_scatter)
     if (present(out)) call describe(out, storage_size(out, c_size_t)/8, VALUE_CODE, mine)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index), result, mine)
+    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored), &
+                     result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine
@@ -98,7 +100,7 @@ END_GENERIC
 #if RANK == 1 && VALUE_RANK == 1
 GENERIC(coscatter_begin)
   subroutine SPECIFIC(coscatter_begin)( &
-    world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat)
+    world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat, stored)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -111,11 +113,13 @@ GENERIC(coscatter_begin)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: stored
 #ifdef BODIES
     type(argument) :: indices, given
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    call finish(begin(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index), pending), stat)
+    call finish(begin(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored), &
+                      pending), stat)
 #endif
   end subroutine
 END_GENERIC
@@ -124,7 +128,7 @@ END_GENERIC
 #if NO_INDICES
 GENERIC(coscatter_pattern_scatter)
   subroutine SPECIFIC(coscatter_pattern_scatter)( &
-    pattern, op, values, result, tag, fill, deadline, stat, out)
+    pattern, op, values, result, tag, fill, deadline, stat, out, stored)
     NAMES
     type(coscatter_pattern), intent(in) :: pattern
     integer(c_int32_t), intent(in) :: op
@@ -134,6 +138,7 @@ GENERIC(coscatter_pattern_scatter)
     VALUE_TYPE, intent(in), optional, target :: fill
     real(c_double), intent(in), optional :: deadline
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: stored
     VALUE_TYPE, intent(inout), optional, target :: out(..)
 #ifdef BODIES
     type(argument) :: given
@@ -142,7 +147,7 @@ GENERIC(coscatter_pattern_scatter)
     if (present(out)) allocate (mine)
     if (present(out)) call describe(out, storage_size(out, c_size_t)/8, VALUE_CODE, mine)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline), result, mine)
+    status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline, stored=stored), result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine

@@ -48,6 +48,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --more-operations --patterns", 5 * cores),
         "--seeds=3 --more-operations --beyond-budget".into(),
         format!("--seeds={} --gathers", 30 * cores),
+        format!("--seeds={} --unstored", 8 * cores),
+        format!("--seeds={} --unstored --patterns", 4 * cores),
         format!("--seeds={} --gathers --fault-mix=disk-failure", 5 * cores),
         format!("--seeds={} --gathers --fault-mix=disaster", 5 * cores),
         format!("--seeds={} --moves --fault-mix=disaster", 10 * cores),

@@ -97,6 +97,9 @@ typedef struct coscatter_options {
     void *out;
     // The number of its items. Any but the block's fails the round as bad input.
     size_t out_count;
+    // True for a scatter whose result the job does not keep. It commits or fails everywhere, but has no copy, is on no
+    // disk and expires nothing. coscatter_read refuses it, and no restart finds it. The same on all ranks.
+    bool unstored;
 } coscatter_options;
 
 // How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.

@@ -23,6 +23,9 @@ pub struct Options {
     pub out: *mut c_void,
     /// The number of its items. Any but the block's fails the round as bad input.
     pub out_count: usize,
+    /// True for a scatter whose result the job does not keep. It commits or fails everywhere, but has no copy, is on no
+    /// disk and expires nothing. coscatter_read refuses it, and no restart finds it. The same on all ranks.
+    pub unstored: bool,
 }
 
 impl Options {
@@ -45,7 +48,8 @@ impl Options {
     }
 
     pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
-        let options = coscatter::Options::new().tag(self.tag).first_index(self.first_index);
+        let options =
+            coscatter::Options::new().tag(self.tag).first_index(self.first_index).stored(!self.unstored);
         Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))
     }
 }

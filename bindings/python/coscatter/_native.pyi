@@ -71,6 +71,7 @@ class World:
         fill: complex | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
+        stored: bool | None = None,
     ) -> Scattered: ...
     def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0) -> Pattern: ...
     def scatter_from(
@@ -86,6 +87,7 @@ class World:
         fill: complex | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
+        stored: bool | None = None,
     ) -> Scattered: ...
     def begin(
         self,
@@ -99,6 +101,7 @@ class World:
         fill: complex | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
+        stored: bool | None = None,
     ) -> Pending: ...
     def grid(
         self,
@@ -146,6 +149,7 @@ class Pattern:
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
+        stored: bool | None = None,
     ) -> Scattered: ...
     def gather(
         self,

@@ -93,7 +93,8 @@ fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &
 #[pymethods]
 impl Pattern {
     /// Collective: `World.scatter`, with this pattern's layout, cells and first index.
-    #[pyo3(signature = (op, values, *, out = None, tag = None, fill = None, deadline = None))]
+    #[pyo3(signature = (op, values, *, out = None, tag = None, fill = None, deadline = None, stored = None))]
+    #[allow(clippy::too_many_arguments)] // They are Python's keyword arguments.
     fn scatter<'py>(
         &self,
         op: Argument<'_, 'py>,
@@ -102,8 +103,9 @@ impl Pattern {
         tag: Option<Argument<'_, 'py>>,
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Scattered> {
-        let keywords = Keywords { out, tag, fill, deadline, first_index: None };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index: None };
         self.unless_refused(op.py(), keywords, || {
             let values = Array::new(values, "values")?;
             values.check_rows(self.rows, self.prepared.layout())?;
@@ -120,7 +122,7 @@ impl Pattern {
         tag: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { out: None, tag, fill: None, deadline, first_index: None };
+        let keywords = Keywords { out: None, stored: None, tag, fill: None, deadline, first_index: None };
         self.unless_refused(block.py(), keywords, || {
             let (block, out) = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out)?;
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))

@@ -29,6 +29,7 @@ pub(crate) struct Keywords<'a, 'py> {
     pub fill: Option<Argument<'a, 'py>>,
     pub deadline: Option<Argument<'a, 'py>>,
     pub first_index: Option<Argument<'a, 'py>>,
+    pub stored: Option<Argument<'a, 'py>>,
     /// That of a scatter.
     pub out: Option<Argument<'a, 'py>>,
 }
@@ -43,6 +44,7 @@ impl Keywords<'_, '_> {
     pub fn untimed_options<T: Value>(&self, item: Item) -> PyResult<Options<T>> {
         let options = Options::new()
             .of_items(item)
+            .stored(extract(self.stored, "stored")?.unwrap_or(true))
             .tag(extract(self.tag, "tag")?.unwrap_or(0))
             .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
         Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))

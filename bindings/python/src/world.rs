@@ -116,9 +116,11 @@ impl World {
     /// cell 0, here and in the result. After `deadline` seconds it raises InDoubt. Ctrl-C gives the round
     /// up in the same way.
     ///
+    /// With `stored=False` on all ranks the job does not keep the result: it expires nothing, `read` refuses it, and no restart finds it.
+    ///
     /// `out` takes this rank's whole block, and is laid out as for `merge_into`. It is written only by a call, or a `wait`,
     /// that gives a result. That has values of its own, which later changes of `out` leave alone.
-    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None))]
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
     fn scatter<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -130,8 +132,9 @@ impl World {
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { out, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
         let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
         pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py(), false))
@@ -144,7 +147,7 @@ impl World {
     /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that
     /// exist already, against the larger array of which one is a slice, or against compiled code.
     /// Don't write through those: each write then still counts once, as it was read, or the round fails as bad input.
-    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None))]
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
     fn begin<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -156,8 +159,9 @@ impl World {
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
-        let keywords = Keywords { out, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
         self.begin_call(Call { layout, op, cells, values, keywords }, true)
     }
 
@@ -167,7 +171,7 @@ impl World {
     /// Ranges grow until each gives about 250,000 values. The callback runs on this thread, and may not call the world.
     /// Writes that don't fit the pool are asked for several times: a range must then give the same ones in the same order.
     /// If it does not, or raises an exception, all ranks raise RoundFailed, here with that exception as its cause.
-    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None))]
+    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
     fn scatter_from<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -180,8 +184,9 @@ impl World {
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { out, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.run(&world, self.deadline))?
@@ -238,7 +243,7 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { out: None, tag, fill: None, deadline, first_index };
+        let keywords = Keywords { out: None, stored: None, tag, fill: None, deadline, first_index };
         let call = gather::Call { layout, block, cells, out, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.gather(&world))?

@@ -13,7 +13,16 @@ use coscatter_control::history::state::{
 
 /// More than a run can commit.
 const KEEP: u32 = 8;
-const SPEC: Spec = Spec { op: Op::Sum, ty: Type::F64, tag: 0, fill: 0, cells: 1, components: 1, layout: 0 };
+const SPEC: Spec = Spec {
+    op: Op::Sum,
+    ty: Type::F64,
+    tag: 0,
+    fill: 0,
+    cells: 1,
+    components: 1,
+    layout: 0,
+    is_unstored: false,
+};
 
 /// Ids are random, and break ties between equal numbers. The worst luck is that the older epoch wins.
 fn id(epoch: u8) -> EpochId {

@@ -21,12 +21,24 @@ pub enum Intent {
     Gather(Spec),
     /// A checkpoint of this kind.
     Checkpoint(CheckpointSpec),
+    /// A scatter of this kind that is not to be stored.
+    Unstored(Spec),
 }
 
 impl Intent {
+    /// That of a scatter. A spec is sent without `is_unstored`.
+    pub fn scatter(spec: Spec) -> Intent {
+        if spec.is_unstored {
+            Intent::Unstored(Spec { is_unstored: false, ..spec })
+        } else {
+            Intent::Scatter(spec)
+        }
+    }
+
     fn name(self) -> String {
         let name = match self {
             Intent::Scatter(_) => "scatter",
+            Intent::Unstored(_) => "unstored scatter",
             Intent::Gather(_) => "gather",
             Intent::Close => "close",
             Intent::Checkpoint(_) => "checkpoint",
@@ -132,7 +144,7 @@ impl Report {
         };
         if topology.local_rank(rank) == 0 {
             let is_float_sum = |spec: Spec| spec.op == Op::Sum && spec.ty.is_float();
-            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec)) if is_float_sum(spec));
+            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec) | Intent::Unstored(spec)) if is_float_sum(spec));
             let host = topology.host(rank);
             let own =
                 self.sample.take().map(|all| Summary::of_host(&all, host, layout, topology, remainders));
@@ -159,6 +171,7 @@ impl Report {
         };
         let difference = match (odd.intent, most.intent) {
             (Intent::Scatter(its), Intent::Scatter(others))
+            | (Intent::Unstored(its), Intent::Unstored(others))
             | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
             (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
             _ => None,

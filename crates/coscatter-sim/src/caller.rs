@@ -36,6 +36,8 @@ struct Open {
     /// That of a gather. It must be right if the round commits, also after the call was in doubt.
     output: Option<Output>,
     is_close: bool,
+    /// It is an unstored scatter and the last call, so a commit must bring its block, also after it was in doubt.
+    is_owed_block: bool,
     /// The failed round that it is behind.
     behind: Option<Round>,
 }
@@ -186,6 +188,7 @@ impl Caller {
                     batch.cells.push(spec.cells);
                     batch.bits.extend((0..spec.components).map(u64::from));
                 }
+                Some(_) if around.scenario.unstored_percent > 0 => spec.is_unstored ^= true,
                 Some(_) => spec = Spec { tag: rng.u64(..), ..spec },
                 None => {}
             }
@@ -206,6 +209,8 @@ impl Caller {
             };
             (call, if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) })
         };
+        self.open.iter_mut().for_each(|open| open.is_owed_block = false);
+        let is_owed_block = matches!(&submission, Submission::Scatter(spec, _) if spec.is_unstored);
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();
         self.requests.push(Request::Begin(ticket, call));
@@ -217,6 +222,7 @@ impl Caller {
             receipt,
             output,
             is_close,
+            is_owed_block,
             behind: None,
         });
         self.next = round.next();
@@ -315,6 +321,8 @@ impl Caller {
                 return around.judge.block(rank, &record, block.as_deref());
             }
             Answer::Gathered(its, _) => {
+                let is_owed = self.open[at].is_owed_block;
+                ensure!(!is_owed, "promise 23: rank {rank} is not given its unstored round {round}");
                 let output = self.open.remove(at).and_then(|open| open.output);
                 self.think(around, round);
                 let fits = its == round

@@ -47,6 +47,9 @@ struct Args {
     /// Has every job take checkpoints, and restore from them
     #[arg(long)]
     checkpoints: bool,
+    /// Has half of the scatters ask not to be stored
+    #[arg(long)]
+    unstored: bool,
     /// Gives most rounds a grid layout
     #[arg(long)]
     grids: bool,
@@ -139,6 +142,7 @@ fn options(args: &Args) -> Options {
         more_operations,
         patterns,
         checkpoints: args.checkpoints,
+        unstored: args.unstored,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,
         moves: args.moves,

@@ -57,6 +57,8 @@ pub struct Options {
     pub gathers: bool,
     /// Whether checkpoints are taken and restored. The job is then stored. No seed chooses this itself.
     pub checkpoints: bool,
+    /// Whether half of the scatters are not stored. No seed chooses this itself.
+    pub unstored: bool,
     /// Whether most rounds have a grid layout. No seed chooses this itself.
     pub grids: bool,
     /// Whether the rounds are of and, xor, minloc and maxloc. No seed chooses this itself.
@@ -143,6 +145,8 @@ pub struct Scenario {
     pub gather_percent: u64,
     /// How many are checkpoints instead.
     pub checkpoint_percent: u64,
+    /// How many of the other rounds in a hundred are not stored.
+    pub unstored_percent: u64,
     pub grids: bool,
     pub more_operations: bool,
     pub has_patterns: bool,
@@ -197,6 +201,7 @@ impl Scenario {
             cells: if heavy { rng.pick(&[2000, 30_000, 200_000]) } else { rng.pick(&[4, 40]) * size as u64 },
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
             inputs: Inputs::Any,
+            unstored_percent: if options.unstored { 50 } else { 0 },
             gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
             checkpoint_percent: if options.checkpoints {
                 [8, 20, 50][(mix(seed ^ 1) % 3) as usize]

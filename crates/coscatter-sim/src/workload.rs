@@ -67,6 +67,13 @@ impl Shape {
     }
 
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
+        let mut shape = Shape::stored(scenario, round);
+        shape.spec.is_unstored =
+            !shape.is_gather && mix(mix(scenario.seed) ^ !round.0) % 100 < scenario.unstored_percent;
+        shape
+    }
+
+    fn stored(scenario: &Scenario, round: Round) -> Shape {
         let own = Shape::of_round(scenario, round);
         if !scenario.has_patterns {
             return own;

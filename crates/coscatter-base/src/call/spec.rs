@@ -102,13 +102,16 @@ pub struct Spec {
     pub components: u32,
     /// The layout's digest.
     pub layout: u64,
+    /// The result of this scatter goes to its callers alone. The log has it as a gather, so no record has this set.
+    #[serde(skip)]
+    pub is_unstored: bool,
 }
 
 impl Spec {
     /// The spec of a scatter into `layout`.
     pub fn new(layout: &Layout, op: Op, ty: Type, tag: u64, fill: u64) -> Spec {
         let (cells, components) = (layout.cells(), layout.components());
-        Spec { op, ty, tag, fill, cells, components, layout: layout.digest() }
+        Spec { op, ty, tag, fill, cells, components, layout: layout.digest(), is_unstored: false }
     }
 
     /// The spec of a gather from `layout`. It has no operation and no fill, so those are the same on all ranks.
@@ -136,7 +139,9 @@ impl Spec {
     /// A number that differs between unequal specs.
     pub fn digest(&self) -> u64 {
         let fields = [self.op as u64, self.ty as u64, self.tag, self.fill, self.layout];
-        fields.into_iter().fold(1, |digest, field| mix(digest.wrapping_add(1) ^ field))
+        fields
+            .into_iter()
+            .fold(1 + u64::from(self.is_unstored), |digest, field| mix(digest.wrapping_add(1) ^ field))
     }
 
     /// The first field in which two specs differ, with both values in words.

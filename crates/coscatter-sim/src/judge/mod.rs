@@ -108,7 +108,7 @@ pub struct Judge {
     pub commits: u64,
     pub failures: u64,
     pub recoveries: u64,
-    /// How many of the commits were gathers.
+    /// How many of the commits were gathers or unstored scatters.
     pub gathers: u64,
     /// The values that all ranks have submitted to those commits.
     pub committed_values: u64,
@@ -371,6 +371,16 @@ impl Judge {
             }
             &Outcome::Gathered(epoch) if all(&|call| matches!(call, Submission::Checkpoint(..))).is_ok() => {
                 self.expect_checkpoint((round, epoch), &calls)?
+            }
+            &Outcome::Gathered(epoch)
+                if let Some(&(_, Submission::Scatter(spec, _))) = calls.get(&Rank(0)) =>
+            {
+                all(&|call| matches!(call, Submission::Scatter(its, _) if *its == spec && spec.is_unstored))?;
+                self.expect_scatter(
+                    &Record { round, epoch, spec, ranks: self.scenario.job_config.size },
+                    &calls,
+                );
+                self.gathers += 1;
             }
             Outcome::Gathered(_) => self.expect_gather(round, &calls)?,
             Outcome::Checkpointed(_) => bail!("a proposal was given as an outcome"),

@@ -67,6 +67,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         cells: 1,
         writes: 0,
         inputs: Inputs::Any,
+        unstored_percent: 0,
         gather_percent: 0,
         checkpoint_percent: 0,
         grids: false,

@@ -5,7 +5,7 @@ use coscatter_base::{Layout, Op, Spec};
 use coscatter_data::combine::{Element, identity};
 use std::time::Duration;
 
-/// The less common arguments of a scatter or a gather of `T`s. All ranks must give the same tag and fill.
+/// The less common arguments of a scatter or a gather of `T`s. All ranks must give the same tag, fill and `stored`.
 ///
 /// ```
 /// # use std::time::Duration;
@@ -19,11 +19,12 @@ pub struct Options<T> {
     pub(crate) deadline: Option<Duration>,
     pub(crate) first_index: u64,
     is_complex: bool,
+    is_stored: bool,
 }
 
 impl<T: Element> Default for Options<T> {
     fn default() -> Self {
-        Options { tag: 0, fill: None, deadline: None, first_index: 0, is_complex: false }
+        Options { tag: 0, fill: None, deadline: None, first_index: 0, is_complex: false, is_stored: true }
     }
 }
 
@@ -59,6 +60,22 @@ impl<T: Element> Options<T> {
         Options { first_index: first, ..self }
     }
 
+    /// Whether the job keeps the result of a scatter, as it does by default. A gather ignores this.
+    ///
+    /// An unstored scatter commits or fails everywhere, but has no copy, writes no block to a disk, and expires nothing.
+    /// Its result is only this rank's block: [`read`](crate::Scattered::read) refuses it, and no restart finds it.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Options, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let flux = world.scatter_with(&Layout::blocks(2, 1), Sum, &[1_u32], &[0.5], Options::new().stored(false))?;
+    /// assert_eq!((flux.local(), world.last_committed()), (&[0.0, 0.5][..], None));
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn stored(self, is_stored: bool) -> Self {
+        Options { is_stored, ..self }
+    }
+
     /// What the numbers of a scatter stand for.
     #[doc(hidden)] // For the bindings, which must not open a real sum as a complex one.
     pub fn of_items(self, item: Item) -> Self {
@@ -71,7 +88,7 @@ impl<T: Element> Options<T> {
 
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
         let fill = self.fill.map_or_else(|| identity(op, T::TYPE), T::to_raw);
-        let spec = Spec::new(layout, op, T::TYPE, self.tag, fill);
+        let spec = Spec { is_unstored: !self.is_stored, ..Spec::new(layout, op, T::TYPE, self.tag, fill) };
         if self.is_complex { Spec { layout: complex_digest(layout), ..spec } } else { spec }
     }
 }

@@ -38,7 +38,8 @@ impl<T: Element> Scattered<T> {
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
-    /// passes), [`Error::NoMemory`], or [`Error::Usage`] for a cell that the array does not have.
+    /// passes), [`Error::NoMemory`], or [`Error::Usage`] for a cell that the array does not have
+    /// and for a round that was not [stored](crate::Options::stored).
     pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
         let count = self.layout().count(I::as_cells(cells));
         let len = count.saturating_mul(self.layout().components() as usize);
@@ -49,6 +50,12 @@ impl<T: Element> Scattered<T> {
 
     /// Like [`read`](Self::read), into a slice of exactly the right length. After an error that holds no promise.
     pub fn read_into<I: Index>(&self, cells: &[I], out: &mut [T]) -> Result<()> {
+        if self.record.spec.is_unstored {
+            let round = self.round();
+            return Err(Error::Usage(format!(
+                "cannot read round {round}: it was not stored; gather from the ranks' blocks instead"
+            )));
+        }
         let (cells, began) = (I::as_cells(cells), Instant::now());
         match self.read_in_batches(usize::MAX, (cells, began), out) {
             Err(Error::NoMemory { .. }) => self.read_in_batches(FEW_VALUES, (cells, began), out),

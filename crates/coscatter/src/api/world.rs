@@ -292,7 +292,8 @@ impl World {
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
-    /// A gather, a checkpoint or a `close` that went through is given as `None`: it commits no array.
+    /// A gather, a checkpoint or a `close` that went through is given as `None`: it commits no array. So is an unstored scatter,
+    /// unless this rank's call was left in doubt: that can be opened until the next call.
     ///
     /// A call in doubt that is cancelled leaves its number to a later call. The number still means the
     /// cancelled one here, until that has been given and the next call made, or the later one is in doubt too.
@@ -380,7 +381,9 @@ impl World {
                 refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
             }
             Answer::Committed { .. } => Scattered::new(requests, self.rank, layout, answer),
-            Answer::Gathered(..) => refuse("it was a gather, a checkpoint or a close, and keeps no result"),
+            Answer::Gathered(..) => {
+                refuse("it was a gather, an unstored scatter, a checkpoint or a close, and keeps no result")
+            }
             _ => Err(requests.error_for(round, answer)),
         }
     }

@@ -36,4 +36,5 @@ mod sparse;
 mod statistics;
 mod succession;
 mod taken_seeds;
+mod unstored;
 mod upgrades;

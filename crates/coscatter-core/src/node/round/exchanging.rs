@@ -2,7 +2,7 @@
 
 use super::{Current, Envelope, Parts, Stage, Transfer};
 use crate::blocks::Label;
-use coscatter_base::{BlockId, Bug, Durability, Fault, Rank, Spec};
+use coscatter_base::{BlockId, Bug, Durability, Fault, Rank, Record, Spec};
 use coscatter_channel::Topic;
 use coscatter_data::{ToStore, has_entries};
 use std::collections::BTreeSet;
@@ -38,7 +38,7 @@ impl Current {
 
     /// The first index stays with the block, and with its copy.
     pub(super) fn count_from(&mut self, parts: &mut Parts, first_index: u64) {
-        let (me, is_stored) = (self.settings.rank, self.settings.job_config.durability == Durability::Stored);
+        let (me, is_stored) = (self.settings.rank, self.job_config().durability == Durability::Stored);
         let partner = self.roster.topology().partner(me).filter(|_| is_stored);
         parts.block_store.called(parts.mail, partner, self.block_id(me), first_index);
         self.first_index = first_index;
@@ -118,8 +118,14 @@ impl Current {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
                 block.first_index = Some(self.first_index);
                 block.subarray = Some(exchange.call().1.subarray(self.settings.rank));
-                parts.block_store.hold(self.block_id(self.settings.rank), block);
-                self.vote_yes(parts, Some(exchange.call().0), balance);
+                let (spec, ranks) = (exchange.call().0, self.settings.job_config.size);
+                if spec.is_unstored {
+                    self.unstored =
+                        Some((Record { round: self.round, epoch: self.epoch, spec, ranks }, block.into()));
+                } else {
+                    parts.block_store.hold(self.block_id(self.settings.rank), block);
+                }
+                self.vote_yes(parts, (!spec.is_unstored).then_some(spec), balance);
                 Stage::Voted(Transfer::Scatter(exchange))
             }
             other => other,

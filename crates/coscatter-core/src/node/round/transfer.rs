@@ -27,7 +27,7 @@ macro_rules! either {
 impl Transfer {
     pub fn intent(&self) -> Intent {
         match self {
-            Transfer::Scatter(it) => Intent::Scatter(it.call().0),
+            Transfer::Scatter(it) => Intent::scatter(it.call().0),
             Transfer::Gather(it) => Intent::Gather(it.call().0),
         }
     }
