@@ -4,9 +4,9 @@ use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
 use super::table::{Dense, NoMemory, Table, table};
 use super::touched::{Touched, mark, ones};
-use super::writes::{Writes, slot_mask};
+use super::writes::{Write, Writes, slot_mask};
 use coscatter_base::{Op, Type};
-use coscatter_os::cpu::at_full_speed;
+use coscatter_os::cpu::{at_full_speed, prefetch};
 use coscatter_os::memory::Buffer;
 
 /// The state, and a bit to mark it touched, rounded up.
@@ -144,15 +144,20 @@ impl<F: Fold> Table for Folded<F> {
         at_full_speed(
             #[inline(always)]
             move || {
-                let mask = slot_mask(states);
+                let (mask, start) = (slot_mask(states), states.as_ptr());
+                let touched = &mut touched[..=mask / 64];
+                let mut add = |(slot, word): Write| {
+                    states[slot & mask] = fold.add(states[slot & mask], word);
+                    mark(touched, slot & mask);
+                    true
+                };
                 writes.fetch_start();
-                writes.for_each(
+                let done = writes.in_groups(
+                    |slot| prefetch(start, slot & mask),
                     #[inline(always)]
-                    |(slot, word)| {
-                        states[slot & mask] = fold.add(states[slot & mask], word);
-                        mark(touched, slot & mask);
-                    },
+                    |[a, b, c, d]| add(a) & add(b) & add(c) & add(d),
                 );
+                (done..writes.len()).for_each(|at| _ = add(writes.get(at)));
             },
         );
         Ok(())

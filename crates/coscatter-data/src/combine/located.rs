@@ -13,6 +13,7 @@ use super::touched::{Touched, ones};
 use super::writes::{Writes, slot_mask};
 use bytemuck::{Pod, Zeroable};
 use coscatter_base::{Op, Type};
+use coscatter_os::cpu::prefetch;
 use coscatter_os::memory::Buffer;
 
 /// A value and its payload, for [`Op::MinLoc`] and [`Op::MaxLoc`]. They are two components of a cell.
@@ -123,13 +124,17 @@ impl Table for Winners {
     fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory> {
         assert!(writes.len().is_multiple_of(2), "a pair was cut in two");
         let (order, keys, touched) = (self.order, &mut self.keys[..], self.touched.words());
-        let (mask, mut rest) = (slot_mask(keys), writes);
-        rest.fetch_start();
-        while let Some([(slot, value), (_, payload)]) = rest.take() {
-            let nth = (slot / 2) & mask;
-            keys[nth] = keys[nth].max(order.key([value, payload]));
-            touched[nth / 32] |= 0b11 << (2 * (nth % 32));
-        }
+        let (mask, start) = (slot_mask(keys), keys.as_ptr());
+        writes.fetch_start();
+        writes.in_groups(
+            |slot| prefetch(start, (slot / 2) & mask),
+            |[(slot, value), (_, payload)]| {
+                let nth = (slot / 2) & mask;
+                keys[nth] = keys[nth].max(order.key([value, payload]));
+                touched[nth / 32] |= 0b11 << (2 * (nth % 32));
+                true
+            },
+        );
         Ok(())
     }
 

@@ -8,6 +8,8 @@ pub(super) type Write = (usize, u64);
 
 /// How many writes ahead the input is fetched. It usually comes from DRAM.
 const INPUT_AHEAD: usize = 192;
+/// How many writes ahead their slots are fetched. A merger has many tables open, and a cache holds one.
+const TABLE_AHEAD: usize = 48;
 
 pub(super) trait Writes: Copy {
     fn len(self) -> usize;
@@ -22,33 +24,31 @@ pub(super) trait Writes: Copy {
         (0..self.len().min(INPUT_AHEAD)).step_by(6).for_each(|at| self.fetch(at));
     }
 
-    /// Removes the first `N` writes, if there are so many, and fetches ahead.
+    /// Gives `each` the writes `N` at a time, until it refuses some or too few are left. Returns how many it took.
+    ///
+    /// Meanwhile it fetches later writes, and has `fetch_slot` fetch their places in the table.
     #[inline(always)]
-    fn take<const N: usize>(&mut self) -> Option<[Write; N]> {
-        if self.len() < N {
-            return None;
+    fn in_groups<const N: usize>(
+        self,
+        fetch_slot: impl Fn(usize),
+        mut each: impl FnMut([Write; N]) -> bool,
+    ) -> usize {
+        let mut rest = self.split_at(0).1;
+        for ahead in [TABLE_AHEAD, 0] {
+            while rest.len() >= ahead + N {
+                let mut group = [(0, 0); N];
+                rest.fetch(INPUT_AHEAD);
+                for (at, write) in group.iter_mut().enumerate() {
+                    fetch_slot(rest.get(ahead + at).0);
+                    *write = rest.get(at);
+                }
+                if !each(group) {
+                    return self.len() - rest.len();
+                }
+                rest = rest.split_at(N).1;
+            }
         }
-        self.fetch(INPUT_AHEAD);
-        let ((first, rest), mut writes) = (self.split_at(N), [(0, 0); N]);
-        *self = rest;
-        writes.iter_mut().enumerate().for_each(|(at, write)| *write = first.get(at));
-        Some(writes)
-    }
-
-    /// Visits them all, and fetches ahead once a cache line.
-    #[inline(always)]
-    fn for_each(mut self, mut each: impl FnMut(Write)) {
-        while let Some([a, b, c, d, e, f]) = self.take() {
-            each(a);
-            each(b);
-            each(c);
-            each(d);
-            each(e);
-            each(f);
-        }
-        for at in 0..self.len() {
-            each(self.get(at));
-        }
+        self.len() - rest.len()
     }
 }
 

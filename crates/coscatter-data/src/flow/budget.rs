@@ -6,8 +6,8 @@ use coscatter_base::{Host, JobConfig, Layout, Malformed, Settings, Spec, Topolog
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
 pub(crate) const COMBINING_SLOT_BYTES: usize = 96;
-/// What a merger's list of entries may take for a slot, beside its table: an entry for every second slot.
-pub(crate) const LISTED_SLOT_BYTES: usize = size_of::<combine::Entry>() / 2;
+/// What a merger's list of entries may take for a slot, beside its table.
+pub(crate) const LISTED_SLOT_BYTES: usize = 2;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
 const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.

@@ -27,6 +27,8 @@ use std::collections::{BTreeMap, VecDeque, btree_map};
 
 /// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
 const SLOTS_A_LISTED_ENTRY: usize = 16;
+const _: () =
+    assert!(2 * size_of::<Entry>() <= SLOTS_A_LISTED_ENTRY * LISTED_SLOT_BYTES, "a list may be half empty");
 /// A shorter list would soon be moved.
 const FIRST_LISTED_ENTRIES: usize = 64;
 
@@ -44,6 +46,22 @@ struct Delivery {
 }
 
 const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
+
+/// Some entries of one bucket.
+#[derive(Clone, Copy)]
+enum Entries<'a> {
+    Raw(&'a [Entry]),
+    Run(&'a Run),
+}
+
+impl Entries<'_> {
+    fn len(self) -> usize {
+        match self {
+            Entries::Raw(entries) => entries.len(),
+            Entries::Run(run) => run.entries(),
+        }
+    }
+}
 
 /// A bucket that has had entries, and is not finished.
 struct Open {
@@ -78,6 +96,7 @@ pub(super) struct Merger {
     entries: Vec<Entry>,
     slots: Vec<u32>,
     run: Run,
+    decoded: Run,
     held_bytes: usize,
 }
 
@@ -128,16 +147,10 @@ impl Open {
     }
 
     /// Counts `entries` in, and says whether they are to be listed. The list then has room for them.
-    ///
-    /// Streamed entries come a few at a time for all buckets of a band, whose tables no cache holds. So they wait
-    /// until there are several for each cache line of the table.
-    fn lists(&mut self, entries: usize, is_streamed: bool) -> Result<bool, ExchangeError> {
+    fn lists(&mut self, entries: usize) -> Result<bool, ExchangeError> {
         self.entries += entries;
-        let len = self.listed.len() + entries;
-        let lists = match is_streamed {
-            true => len <= self.bucket.slots() * LISTED_SLOT_BYTES / size_of::<Entry>(),
-            false => self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY,
-        };
+        let (len, lists) =
+            (self.listed.len() + entries, self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY);
         if lists {
             let least = FIRST_LISTED_ENTRIES.min(self.bucket.width / SLOTS_A_LISTED_ENTRY);
             // Under even input the lists of a whole band double in the same turn, which no turn has room set aside for.
@@ -276,13 +289,13 @@ impl Merger {
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
-        if let Some((turn @ Turn { position, .. }, is_streamed)) = inbox.first(local_end, local_end) {
+        if let Some((turn @ Turn { position, .. }, _)) = inbox.first(local_end, local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
             while effort < QUANTUM
                 && let Some(entries) = inbox.take(context, turn, QUANTUM)?
             {
-                let header = Header { position, counted: entries.len() as u64, form: Form::Raw, is_streamed };
-                effort += 64 + self.add(context, tools, (bucket, header), entries)?;
+                effort +=
+                    64 + self.add(context, tools, (bucket, entries.len() as u64), Entries::Raw(entries))?;
             }
             return Ok(Some(effort));
         }
@@ -294,27 +307,30 @@ impl Merger {
         if first.get().is_empty() {
             first.remove();
         }
-        let mut decoded = std::mem::take(&mut self.entries);
+        let (mut run, mut decoded) = (std::mem::take(&mut self.decoded), std::mem::take(&mut self.entries));
         let entries = match header.form {
-            Form::Raw => entries(&data)?,
+            Form::Raw => Entries::Raw(entries(&data)?),
             Form::Run => {
-                self.run.decode(context.spec.ty, &data)?;
-                decoded.clear();
-                self.run.append_to(&mut decoded);
-                &decoded
+                run.decode(context.spec.ty, &data)?;
+                context.check_whole(run.slots.len())?;
+                Entries::Run(&run)
             }
             Form::TaggedRun | Form::TaggedRaw => {
-                let scratch = (&mut self.run, &mut decoded);
-                tools.outbox.dictionary.read((context.spec.ty, context.me()), (&header, &data), scratch)?
+                let scratch = (&mut run, &mut decoded);
+                Entries::Raw(tools.outbox.dictionary.read(
+                    (context.spec.ty, context.me()),
+                    (&header, &data),
+                    scratch,
+                )?)
             }
         };
         context.check_whole(entries.len())?;
         if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
-            self.add(context, tools, (bucket, Header { counted: 0, ..header }), entries)?;
+            self.add(context, tools, (bucket, 0), entries)?;
         }
         let decoding = if matches!(header.form, Form::Run | Form::TaggedRun) { 2 * entries.len() } else { 0 };
-        let effort = self.add(context, tools, (bucket, header), entries)? + decoding;
-        self.entries = decoded;
+        let effort = self.add(context, tools, (bucket, header.counted), entries)? + decoding;
+        (self.decoded, self.entries) = (run, decoded);
         self.held_bytes -= bytes;
         creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
         Ok(Some(effort))
@@ -324,8 +340,8 @@ impl Merger {
         &mut self,
         context: &Context,
         tools: &mut Tools,
-        (bucket, Header { counted, is_streamed, .. }): (Bucket, Header),
-        entries: &[Entry],
+        (bucket, counted): (Bucket, u64),
+        entries: Entries,
     ) -> Result<usize, ExchangeError> {
         let tiling = &context.routes.tiling;
         let sweep = tiling.sweep(bucket.position);
@@ -337,8 +353,16 @@ impl Merger {
             || 4 * entries.len() >= thin::crowd(tiling)
             || self.open.contains_key(&bucket.position)
         {
-            return self.add_to_open(context, tools, (bucket, counted, is_streamed), entries);
+            return self.add_to_open(context, tools, (bucket, counted), entries);
         }
+        let mut listed = Vec::new();
+        let entries = match entries {
+            Entries::Raw(entries) => entries,
+            Entries::Run(run) => {
+                run.append_to(&mut listed);
+                &listed
+            }
+        };
         let crowded = self.thin.add((tiling, context.spec.op), (bucket.position, sweep), entries);
         self.open_tiles(context, tools, &crowded)?;
         Ok(entries.len())
@@ -355,7 +379,12 @@ impl Merger {
         for tile in writes.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
             let entries =
                 Vec::from_iter(tile.iter().map(|&(at, word)| Entry { slot: (at & mask) as u16, word }));
-            self.add_to_open(context, tools, (context.bucket(tile[0].0 & !mask)?, 0, false), &entries)?;
+            self.add_to_open(
+                context,
+                tools,
+                (context.bucket(tile[0].0 & !mask)?, 0),
+                Entries::Raw(&entries),
+            )?;
         }
         Ok(())
     }
@@ -364,8 +393,8 @@ impl Merger {
         &mut self,
         context: &Context,
         tools: &mut Tools,
-        (bucket, counted, is_streamed): (Bucket, u64, bool),
-        entries: &[Entry],
+        (bucket, counted): (Bucket, u64),
+        entries: Entries,
     ) -> Result<usize, ExchangeError> {
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
@@ -377,9 +406,11 @@ impl Merger {
         });
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
-        match open.lists(entries.len(), is_streamed)? {
-            true => open.listed.extend_from_slice(entries),
-            false => open.table(context, tools.accumulators)?.add(entries)?,
+        match (open.lists(entries.len())?, entries) {
+            (true, Entries::Raw(entries)) => open.listed.extend_from_slice(entries),
+            (true, Entries::Run(run)) => run.append_to(&mut open.listed),
+            (false, Entries::Raw(entries)) => open.table(context, tools.accumulators)?.add(entries)?,
+            (false, Entries::Run(run)) => open.table(context, tools.accumulators)?.add_run(run)?,
         }
         open.table.iter().for_each(|table| tools.accumulators.notice_growth(context, table));
         let mut effort = entries.len() + listed_before.saturating_sub(open.listed.len());

@@ -115,6 +115,8 @@ impl Planes {
         for at in 0..count {
             let (slot, word) = writes.get(at);
             (indices[at], words[at]) = ((slot & mask) * stride, word);
+            let place = (word >> 52) as u32 % 2048 / DIGIT_BITS as u32;
+            prefetch(memory.as_ptr().wrapping_sub(first), indices[at] + place as usize);
             mark(touched, slot & mask);
         }
         for at in 0..count {
@@ -126,7 +128,6 @@ impl Planes {
             indices[at] = if fits { indices[at] + place - first } else { memory.len() };
             (digits[0][at], digits[1][at]) = (lower, upper);
         }
-        indices[..count].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
         let mut left = 0;
         for (at, &index) in indices[..count].iter().enumerate() {
             if let Some([lower, upper]) = memory.get_mut(index..index + 2)

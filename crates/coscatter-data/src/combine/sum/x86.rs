@@ -3,6 +3,7 @@
 use super::limbs::{Limbs, Scale};
 use crate::combine::writes::{Writes, slot_mask};
 use bytemuck::cast;
+use coscatter_os::cpu::prefetch;
 use std::arch::x86_64::*;
 
 /// What each of four terms adds to its slot, and a bit for each for which that is right.
@@ -35,19 +36,22 @@ pub(super) fn add_fours(
     writes: impl Writes,
     mut mark: impl FnMut(usize),
 ) -> (usize, i64) {
-    // A copy that no other function sees, so that it stays in registers.
-    let (mask, mut rest) = (slot_mask(sums), writes.split_at(0).1);
-    let (mut count, mut any) = (0, _mm_setzero_si128());
-    while let Some(four) = rest.take::<4>()
-        && let (terms, 0b1111) = split_four(scale, cast([four[0].1, four[1].1, four[2].1, four[3].1]))
-    {
-        for at in 0..4 {
-            let sum = &mut sums[four[at].0 & mask];
-            let more = _mm_add_epi64(cast(*sum), terms[at]);
-            (*sum, any) = (cast(more), _mm_or_si128(any, more));
-            mark(four[at].0 & mask);
-        }
-        count += 4;
-    }
+    let (mask, start, mut any) = (slot_mask(sums), sums.as_ptr(), _mm_setzero_si128());
+    let count = writes.in_groups(
+        |slot| prefetch(start, slot & mask),
+        |four: [_; 4]| {
+            let (terms, 0b1111) = split_four(scale, cast([four[0].1, four[1].1, four[2].1, four[3].1]))
+            else {
+                return false;
+            };
+            for at in 0..4 {
+                let sum = &mut sums[four[at].0 & mask];
+                let more = _mm_add_epi64(cast(*sum), terms[at]);
+                (*sum, any) = (cast(more), _mm_or_si128(any, more));
+                mark(four[at].0 & mask);
+            }
+            true
+        },
+    );
     (count, _mm_extract_epi64::<1>(any))
 }

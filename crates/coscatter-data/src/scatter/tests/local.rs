@@ -31,7 +31,7 @@ fn writes_that_stay_close_together_at_home_leave_only_their_sums_in_the_pool() {
 
 #[test]
 fn a_long_input_takes_only_the_passes_that_its_sums_need() {
-    let job = Job { ranks: 1, writes: |_| 1_500_000, cells: 100_000, ..MESH };
+    let job = Job { ranks: 1, writes: |_| 1_500_000, cells: 120_000, ..MESH };
     let passes = |aim| total(&Job { aim, ..job }.run(), |stats| stats.passes);
     let [few, many] = [drifting, USUAL.aim].map(passes);
     assert!(few <= 2 && many > 3, "{few} and {many}");
