@@ -243,22 +243,21 @@ impl JobConfig {
         self.share(FLIGHT)
     }
 
-    /// How much an aggregator may have sent to a merger and not seen merged. More would only wait outside the cache.
-    pub fn credit_bytes(&self, hosts: usize) -> usize {
-        ((self.share(CREDIT) + self.ceded_bytes(hosts)) / hosts).clamp(4 << 10, 2 << 20)
+    /// How much each of so many peers may have sent to a rank, and not seen taken. More would only wait outside the cache.
+    pub fn credit_bytes(&self, peers: usize) -> usize {
+        ((self.share(CREDIT) + self.ceded_bytes(peers)) / peers).clamp(4 << 10, 2 << 20)
     }
 
-    /// The part of the pool that a job on so many hosts uses.
-    pub fn pool_bytes(&self, hosts: usize) -> usize {
-        self.staging_bytes() - self.ceded_bytes(hosts)
+    /// The part of the pool that a rank with so many peers uses.
+    pub fn pool_bytes(&self, peers: usize) -> usize {
+        self.staging_bytes() - self.ceded_bytes(peers)
     }
 
-    /// What the pool gives up to credit. Among many hosts a connection rests between messages, so each message and each
-    /// grant of credit costs packets of its own, unless a sender may have several full ones outstanding.
-    fn ceded_bytes(&self, hosts: usize) -> usize {
-        const AMPLE_CREDIT_BYTES: usize = 256 << 10;
+    /// What the pool gives up to credit, so that each of hundreds of peers can still send a message of several full packets.
+    fn ceded_bytes(&self, peers: usize) -> usize {
+        const AMPLE_CREDIT_BYTES: usize = 128 << 10;
         let ample = AMPLE_CREDIT_BYTES.min(self.share(1) / 32);
-        (hosts * ample).saturating_sub(self.share(CREDIT)).min(self.staging_bytes() / 4)
+        (peers * ample).saturating_sub(self.share(CREDIT)).min(self.staging_bytes() / 4)
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
@@ -293,7 +292,7 @@ impl JobConfig {
         self.share(RELAYS)
     }
 
-    /// The most thin traffic that a merger is sent, without credit. It comes out of the slack.
+    /// The most that a merger is sent by relays, or by the other ranks of its host. It comes out of the slack.
     pub fn thin_bytes(&self) -> usize {
         self.share(1)
     }
@@ -364,7 +363,7 @@ fn among_many_hosts_the_pool_cedes_room_to_credit_and_together_they_keep_to_thei
     let job_config = JobConfig { size: 8000, budget_bytes: 256 << 20, durability, keep: 2, policy };
     let (pool, credit) = (job_config.staging_bytes(), job_config.share(CREDIT));
     assert_eq!(job_config.pool_bytes(64), pool, "few hosts have ample credit without it");
-    assert!(job_config.credit_bytes(256) >= 2 * credit / 256, "{} bytes", job_config.credit_bytes(256));
+    assert!(job_config.credit_bytes(512) >= 2 * credit / 512, "{} bytes", job_config.credit_bytes(512));
     for hosts in 1..=1000 {
         assert!(job_config.pool_bytes(hosts) >= pool - pool / 4, "{hosts} hosts");
         assert!(

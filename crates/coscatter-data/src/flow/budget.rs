@@ -17,6 +17,8 @@ const LEAST_SHIFT: u32 = 6;
 pub(crate) struct Budget {
     /// How many sweeps a merger can hold open at once.
     pub band: u32,
+    /// How many sweeps a host sends to another in one turn.
+    pub lap: u32,
     /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
     pub source_has_no_table: bool,
@@ -71,7 +73,7 @@ impl Budget {
     /// Whatever the values are.
     pub fn unplanned(spec: &Spec) -> Budget {
         let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
-        Budget { band: 1, aggregates_wide_sums: false, source_has_no_table: false, slot_bytes }
+        Budget { band: 1, lap: 1, aggregates_wide_sums: false, source_has_no_table: false, slot_bytes }
     }
 
     /// A plan says how widely the values are spread, and so what a slot can take. Its routes must fit what that leaves.
@@ -92,6 +94,6 @@ impl Budget {
         let slots = bytes.saturating_add(freed as u64).saturating_sub(wider) / slot_bytes;
         let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         let band = (slots / routes.sweep_slots()).clamp(1, tiling.sweeps().into()) as u32;
-        Ok((Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes }, routes))
+        Ok((Budget { band, lap: 1, aggregates_wide_sums, source_has_no_table, slot_bytes }, routes))
     }
 }

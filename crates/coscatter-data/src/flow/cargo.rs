@@ -32,9 +32,9 @@ impl Cargo {
             Message::Handoff | Message::Return(_) => return Ok(Some(Cargo::Pages)),
             Message::Requests(_) => return Ok(Some(Cargo::Entries)),
             Message::Gather => return Ok(Some(Cargo::Results)),
-            Message::Credit(_) => return Ok(Some(Cargo::Credit)),
+            Message::Credit(_) | Message::Blocked | Message::Merged { .. } => return Ok(Some(Cargo::Credit)),
             Message::Sent { .. } | Message::Expected { .. } => return Ok(Some(Cargo::Counts)),
-            Message::Data(_) | Message::Thin | Message::Relay => {
+            Message::Data(_) | Message::Forwarded | Message::Relay => {
                 while !records.is_empty() {
                     if !take_record::<Header>(&mut records)?.1.is_empty() {
                         return Ok(Some(Cargo::Entries));

@@ -7,8 +7,6 @@ pub struct Conditions {
     pub link_is_fast: bool,
     /// Whether that has been measured, and is no guess.
     pub is_known_fast: bool,
-    /// See `Channels::is_throttled`.
-    pub is_throttled: bool,
     /// What this rank may have in flight on its link.
     pub window_bytes: usize,
     /// Whether the parent in the tree is ready to hear of this round.

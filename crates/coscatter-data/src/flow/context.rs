@@ -4,10 +4,17 @@ use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use crate::plan::{Bucket, Plan, Routes};
 use coscatter_base::{Durability, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// How many entries one stage handles before the others, and the network, have their turn.
 pub(crate) const QUANTUM: usize = 128 << 10;
+/// A message of this length costs few packets for its bytes. Longer ones would only load the links less evenly.
+const LAP_BYTES: usize = 128 << 10;
+const FEWEST_LAPS: u32 = 4;
+/// About what an encoded entry takes.
+const ENTRY_BYTES: f64 = 8.0;
+
 pub(crate) struct Context {
     pub settings: Settings,
     pub spec: Spec,
@@ -18,6 +25,8 @@ pub(crate) struct Context {
     pub is_planned: bool,
     pub budget: Budget,
     pub is_gather: bool,
+    /// The most ranks of other hosts whose credit one rank must have room for.
+    pub peers: usize,
 }
 
 impl Context {
@@ -33,6 +42,7 @@ impl Context {
             Routes::direct(budget::tiling(&settings.job_config, &spec, layout).ok_or_else(too_large)?);
         let host = roster.topology().host(settings.rank);
         Ok(Context {
+            peers: roster.topology().most_gateway_peers(),
             settings: *settings,
             spec,
             routes,
@@ -54,14 +64,35 @@ impl Context {
         let context = Context::new(settings, roster, spec, layout)?;
         let (tiling, window) = budget::of_gather(settings, context.topology(), &context.routes.tiling);
         let routes = Routes::direct(tiling.ok_or(ExchangeError::TooLarge(settings.rank))?);
-        Ok((Context { routes, is_gather: true, ..context }, window))
+        Ok((Context { routes, is_gather: true, peers: context.topology().hosts(), ..context }, window))
     }
 
     /// Takes the plan's routes.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         (self.budget, self.routes) = Budget::planned(&self.settings, &self.spec, &self.routes.tiling, plan)?;
+        self.budget.lap = if self.is_gather { 1 } else { self.sweeps_a_lap(plan.entries) };
         self.is_planned = true;
         Ok(())
+    }
+
+    /// As many as fill a message for each connection, in a round of so many entries. Results leave only between laps.
+    fn sweeps_a_lap(&self, entries: u64) -> u32 {
+        let connections = self.topology().size() as f64 * self.peers as f64;
+        let sweep_bytes = ENTRY_BYTES * entries as f64 / connections / f64::from(self.sweeps());
+        let bytes = self.settings.job_config.credit_bytes(self.peers).min(LAP_BYTES);
+        let most = self.budget.band.min(self.sweeps().div_ceil(FEWEST_LAPS));
+        if entries == 0 { 1 } else { ((bytes as f64 / sweep_bytes) as u32).clamp(1, most) }
+    }
+
+    /// The sweeps of the lap that holds `sweep`. A lap lies within one band.
+    pub fn lap(&self, sweep: u32) -> Range<u32> {
+        let start = sweep - sweep % self.budget.band % self.budget.lap;
+        start..(start + self.budget.lap).min(self.band_end(sweep))
+    }
+
+    /// How much a rank may have forwarded to a merger of its host, and not seen merged.
+    pub fn forwarding_bytes(&self) -> usize {
+        (self.settings.job_config.thin_bytes() / 2 / self.neighbours().len()).max(8 << 10)
     }
 
     /// Refuses a number of entries that parts a value from its payload.
@@ -138,8 +169,12 @@ impl Context {
 
     /// The local rank that reads this host's entries for a position, as far as the routes are known. A gather's pages have one reader.
     pub fn reader(&self, position: u64) -> usize {
-        let local_rank =
-            |bucket: Bucket| self.topology().local_rank(self.topology().aggregator(self.host, bucket.merger));
+        let local_rank = |bucket: Bucket| {
+            self.topology().local_rank(match self.is_near(bucket.merger) {
+                true => bucket.merger,
+                false => self.topology().gateways(self.host, bucket.merger)[0],
+            })
+        };
         (!self.is_gather).then(|| self.routes.bucket(position)).flatten().map_or(0, local_rank)
     }
 

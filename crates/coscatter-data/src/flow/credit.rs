@@ -1,74 +1,120 @@
-//! Credit-based flow control between an aggregator and a merger, which bounds what waits at the merger.
+//! A receive window for each connection, which bounds what waits at a rank and in its sockets, even while it is stopped.
 //!
-//! Credit comes back with the entries that go the other way, as most do. It has a message of its own only if the sender
-//! might otherwise be stuck, since on many hosts that would be one more packet, and its acknowledgements, for every record.
+//! Credit rides on the entries that go the other way. Hosts take turns, so it is mostly back before the next message is due, and
+//! costs no packet. It has a message of its own only for a sender that has asked, as TCP's probe of a closed window does.
 //!
-//! Invariant: no merger is owed more than the limit, and what it withholds leaves room for the longest message.
+//! Invariant: no rank is owed more than the limit. A sender that lacks credit has asked since it last got any.
 
-use coscatter_base::{Bug, Rank, Settings};
-use std::collections::BTreeMap;
+use super::context::Context;
+use coscatter_base::{Bug, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a record takes at its merger, beside its bytes, while it waits. It costs that much more credit.
 pub(crate) const WAITING_RECORD_BYTES: usize = 144;
-/// Credit that can hold a message of this length is shared equally between that and what is withheld. Less favours the message.
-const LONG_MESSAGE_BYTES: usize = 32 << 10;
-
-/// What a rank may have outstanding on a fast link, at all its mergers together. It covers two milliseconds of all that a
+/// What a rank may have outstanding on a fast link, at all its peers together. It covers two milliseconds of all that a
 /// core can send. More would only wait at the mergers, and leave their caches meanwhile.
 const FAST_BYTES: usize = 2 << 20;
-/// A merger keeps no more to itself, and no message costs more. So a small share of that still has room for both.
-const MOST_STEP_BYTES: usize = 128 << 10;
+/// No message costs more. A longer one saves no more packets.
+const MOST_COST: usize = 500 << 10;
+/// A peer's least share of [`FAST_BYTES`] holds two of a fast link's messages.
+const LEAST_FAST_BYTES: usize = 260 << 10;
+/// Among so few, a connection's next turn comes before its credit can. So it needs two messages in flight, and prompt credit.
+const FEW_PEERS: usize = 16;
+
+/// Credit for the other way, and in its lowest bit whether the sender asks for its own. It is filled in as its message leaves.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Grant(pub [u8; 4]);
+
+impl Grant {
+    pub fn new(bytes: usize, asks: bool) -> Grant {
+        Grant(((bytes as u32) << 1 | u32::from(asks)).to_le_bytes())
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    /// What has been sent to the peer and not credited, and the reverse, as far as it has been taken.
+    owed: usize,
+    earned: usize,
+    has_asked: bool,
+    is_asked: bool,
+}
 
 pub(crate) struct Credit {
     limit: usize,
-    /// A merger keeps less than this to itself.
-    withheld: usize,
-    /// The most that a message may cost. So much credit is certain to come back.
+    /// The most that a message may cost.
     pub most_cost: usize,
-    /// By merger: what has been sent, and not credited. By aggregator: what has been merged, and not credited.
-    owed: BTreeMap<Rank, usize>,
-    earned: BTreeMap<Rank, usize>,
+    has_few_peers: bool,
+    accounts: BTreeMap<Rank, Account>,
+    /// The peers that have asked, and have earned something.
+    due: BTreeSet<Rank>,
 }
 
 impl Credit {
-    pub fn new(settings: &Settings, hosts: usize) -> Credit {
-        let bytes = settings.job_config.credit_bytes(hosts);
-        let most_cost = (bytes / 2).max(LONG_MESSAGE_BYTES.min(bytes / 8 * 5)).min(MOST_STEP_BYTES);
-        let limit = if settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes };
+    pub fn new(context: &Context) -> Credit {
+        let bytes = context.settings.job_config.credit_bytes(context.peers);
+        let has_few_peers = context.peers <= FEW_PEERS;
         Credit {
-            limit,
-            withheld: (bytes - most_cost).min(MOST_STEP_BYTES),
-            most_cost,
-            owed: BTreeMap::new(),
-            earned: BTreeMap::new(),
+            has_few_peers,
+            limit: if context.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes },
+            most_cost: MOST_COST.min(if has_few_peers { bytes / 2 } else { bytes }),
+            accounts: BTreeMap::new(),
+            due: BTreeSet::new(),
         }
     }
 
-    pub fn covers(&self, merger: Rank, cost: usize, link_is_fast: bool) -> bool {
-        let share = (FAST_BYTES / self.owed.len().max(1)).max(self.withheld + self.most_cost);
-        let is_shared = link_is_fast && self.limit < usize::MAX / 2;
-        self.owed.get(&merger).unwrap_or(&0) + cost
-            <= if is_shared { share.min(self.limit) } else { self.limit }
+    fn limit(&self, link_is_fast: bool) -> usize {
+        let share = (FAST_BYTES / self.accounts.len().max(1)).max(LEAST_FAST_BYTES);
+        if link_is_fast && self.limit < usize::MAX / 2 { share.min(self.limit) } else { self.limit }
     }
 
-    pub fn spend(&mut self, merger: Rank, cost: usize) {
-        debug_assert!(self.covers(merger, cost, false), "a merger is sent no more than its credit");
-        *self.owed.entry(merger).or_default() += cost;
+    pub fn covers(&self, to: Rank, cost: usize, link_is_fast: bool) -> bool {
+        self.accounts.get(&to).map_or(0, |account| account.owed) + cost <= self.limit(link_is_fast)
     }
 
-    pub fn regain(&mut self, merger: Rank, bytes: u32) {
-        self.owed.entry(merger).and_modify(|owed| *owed = owed.saturating_sub(bytes as usize));
+    /// Pays for a message. That asks at once if another would nearly fill the window, and may follow before any entries come back.
+    pub fn spend(&mut self, to: Rank, (cost, has_more): (usize, bool), link_is_fast: bool) -> Grant {
+        debug_assert!(self.covers(to, cost, false), "a rank is sent no more than its credit");
+        let (limit, account) = (self.limit(link_is_fast), self.accounts.entry(to).or_default());
+        account.owed += cost;
+        let asks =
+            account.owed + cost > limit / 4 * 3 && (self.has_few_peers || has_more || account.owed > cost);
+        self.grant(to, asks)
     }
 
-    /// Records of that cost have been merged. True if the aggregator must be told now, as it must of `most_kept`.
-    pub fn earn(&mut self, aggregator: Rank, cost: usize, most_kept: usize) -> bool {
-        let earned = self.earned.entry(aggregator).or_default();
-        *earned += cost;
-        *earned >= self.withheld.min(most_kept)
+    /// What to tell a peer whose credit has run out, unless it has been asked already.
+    pub fn ask(&mut self, to: Rank) -> Option<Grant> {
+        (!self.accounts.entry(to).or_default().has_asked).then(|| self.grant(to, true))
     }
 
-    /// What the aggregator has earned, which it is about to be told.
-    pub fn grant(&mut self, aggregator: Rank) -> u32 {
-        self.earned.get_mut(&aggregator).map_or(0, |earned| std::mem::take(earned) as u32)
+    pub fn regain(&mut self, from: Rank, grant: Grant) {
+        let (bits, account) = (u32::from_le_bytes(grant.0) as usize, self.accounts.entry(from).or_default());
+        account.owed = account.owed.saturating_sub(bits >> 1);
+        account.has_asked &= bits >> 1 == 0;
+        account.is_asked |= bits & 1 == 1;
+        self.earn(from, 0);
+    }
+
+    /// Records of that cost have been taken.
+    pub fn earn(&mut self, from: Rank, cost: usize) {
+        let account = self.accounts.entry(from).or_default();
+        account.earned += cost;
+        if account.is_asked && account.earned > 0 {
+            self.due.insert(from);
+        }
+    }
+
+    /// The answer to some peer that has asked.
+    pub fn answer(&mut self) -> Option<(Rank, Grant)> {
+        self.due.first().copied().map(|to| (to, self.grant(to, false)))
+    }
+
+    fn grant(&mut self, to: Rank, asks: bool) -> Grant {
+        self.due.remove(&to);
+        let account = self.accounts.entry(to).or_default();
+        account.has_asked |= asks;
+        account.is_asked &= account.earned == 0;
+        Grant::new(std::mem::take(&mut account.earned), asks)
     }
 }

@@ -1,22 +1,20 @@
-//! Node-aware routing of thin traffic (Priest et al., YGM), where a round is paid by the packet and not by the byte.
+//! Node-aware routing (Priest et al., YGM): which connection a host's entries take to a merger.
 //!
-//! Bulk keeps to the rails, under credit. What a source has for a host goes through that pair of hosts' *gateway* instead, if it is
-//! little: one rank sends it with that of its neighbours, and the far side hands it on. Where even one message for each
-//! pair is too many, hosts form a square, and entries go along their row to a *relay* and from there along the column.
+//! One rank, the *gateway*, sends all that its host has for a connection, and the far end hands it on. Where two hosts have several
+//! connections, a source that has little for all of them takes only the first. Where even one message for each pair is too many, hosts
+//! form a square, and entries go along their row to a *relay* and from there along the column.
 //!
-//! Invariant: thin traffic needs no credit, since each source keeps to its share of what any rank on the way can hold.
+//! Invariant: relayed entries need no credit, since each source keeps to its share of what any rank on the way can hold.
 
 use super::context::Context;
 use super::credit::WAITING_RECORD_BYTES;
-use super::message::{Header, Span, Stage, take_record};
-use super::outbox::{Kind, Outbox};
-use super::tally::{Step, Tally};
+use super::message::{Header, Span, Stage};
+use super::outbox::Kind;
 use crate::combine::Entry;
-use bytes::Bytes;
 use coscatter_base::{Host, Malformed, Rank};
 use std::collections::BTreeMap;
 
-/// A rail's message of this size costs less than the gateway's extra copy does.
+/// A message of this size on a connection of its own costs less than the far end's extra copy does.
 const RAIL_BYTES: usize = 32 << 10;
 /// More for one pair of hosts would keep one rank busy while its neighbours wait.
 const GATEWAY_BYTES: usize = 256 << 10;
@@ -39,26 +37,33 @@ pub(crate) fn relay(context: &Context, to: Host) -> Rank {
     context.topology().members(Host(if corner < hosts { corner } else { borrowed } as u32))[0]
 }
 
-/// The rank of this host that reads its entries for `merger`. Both ends of a pair of hosts choose the same local rank for a
-/// gateway, so that they share a connection.
-pub(crate) fn reader(context: &Context, stage: Stage, merger: Rank) -> Rank {
-    let (near, to) = (context.neighbours(), context.topology().host(merger));
-    match stage {
-        Stage::Merger | Stage::Rail => context.topology().aggregator(context.host, merger),
-        Stage::Gateway => near[(context.host.index() + to.index()) % near.len()],
-        Stage::Relay => near[0],
+/// The ends of the first connection to host `to`. The ranks of a host take those in turn.
+fn first_connection(context: &Context, to: Host) -> [Rank; 2] {
+    let (topology, far) = (context.topology(), context.topology().members(to));
+    let turn = (context.host.index() + to.index()) / topology.ranks_a_connection();
+    // Towards a larger host, our first ranks have two connections each, and could not tell which is meant.
+    let near = context.neighbours().len();
+    let sole = far.get(far.len().saturating_sub(near)..near).filter(|it| !it.is_empty()).unwrap_or(far);
+    topology.gateways(context.host, sole[turn % sole.len()])
+}
+
+/// The rank of this host that reads its entries for `merger`, and the stage that does. `thin` is from [`thin_ways`].
+pub(crate) fn reader(context: &Context, thin: Option<Stage>, merger: Rank) -> (Rank, Stage) {
+    match thin {
+        _ if context.is_near(merger) => (merger, Stage::Merger),
+        Some(Stage::Relay) => (context.neighbours()[0], Stage::Relay),
+        Some(_) => (first_connection(context, context.topology().host(merger))[0], Stage::Gateway),
+        None => (context.topology().gateways(context.host, merger)[0], Stage::Gateway),
     }
 }
 
 /// Where this rank sends what it has read for `merger`.
 pub(crate) fn next_hop(context: &Context, stage: Stage, merger: Rank) -> Result<(Rank, Kind), Malformed> {
     let to = context.topology().host(merger);
-    match stage {
-        Stage::Rail if to != context.host => Ok((merger, Kind::Data)),
-        Stage::Gateway if to != context.host => {
-            Ok((context.topology().aggregator(to, context.me()), Kind::Thin))
-        }
-        Stage::Relay if to != context.host => Ok((relay(context, to), Kind::Relay)),
+    let connections = [context.topology().gateways(context.host, merger), first_connection(context, to)];
+    match (stage, connections.into_iter().find(|[near, _]| *near == context.me())) {
+        (Stage::Gateway, Some([_, far])) if to != context.host => Ok((far, Kind::Data)),
+        (Stage::Relay, _) if to != context.host => Ok((relay(context, to), Kind::Relay)),
         _ => Err(Malformed("a span for another stage")),
     }
 }
@@ -80,10 +85,9 @@ pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> BTreeMap<
         *all += bytes;
         *fit &= bytes + records * WAITING_RECORD_BYTES <= job_config.thin_bytes() / topology.size();
     }
-    let sizes = || (0..topology.hosts()).map(|host| topology.members(Host(host as u32)).len());
-    let (smallest, largest) = (sizes().min().unwrap_or(1), sizes().max().unwrap_or(1));
-    let of_gateway = job_config.relay_bytes() / 2 / (largest * topology.hosts().div_ceil(smallest));
-    hosts.retain(|_, &mut (bytes, fit)| fit && bytes <= RAIL_BYTES.min(GATEWAY_BYTES / near).min(of_gateway));
+    let sizes = (0..topology.hosts()).map(|host| topology.members(Host(host as u32)).len());
+    let largest = sizes.max().unwrap_or(1);
+    hosts.retain(|_, &mut (bytes, fit)| fit && bytes <= RAIL_BYTES.min(GATEWAY_BYTES / near));
 
     let (row_hosts, bytes) = (row_hosts(context), hosts.values().map(|&(bytes, _)| bytes).sum::<usize>());
     let relays_pay = topology.hosts() >= FEWEST_HOSTS_FOR_RELAYS
@@ -97,78 +101,9 @@ pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> BTreeMap<
         if relays_pay && *load + bytes <= of_relay && bytes * (row_hosts + 1) <= of_relay {
             *load += bytes;
             ways.insert(host, Stage::Relay);
-        } else if near > 1 || topology.members(host).len() > 1 {
+        } else {
             ways.insert(host, Stage::Gateway);
         }
     }
     ways
-}
-
-/// Passes records on as they are.
-#[derive(Default)]
-pub(crate) struct Forwarder {
-    /// What has come to be relayed. It waits for the rest, so that each host of the column gets one message.
-    held: Vec<Bytes>,
-}
-
-impl Forwarder {
-    /// Takes a message for this host. Gives `own` the records for this rank's merger, and hands the others on.
-    pub fn deliver(
-        context: &Context,
-        outbox: &mut Outbox,
-        (from, records): (Rank, Bytes),
-        mut own: impl FnMut(Bytes) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        if context.is_near(from) {
-            return own(records);
-        }
-        for record in split(context, records) {
-            match record? {
-                (_, merger, record) if merger == context.me() => own(record)?,
-                (_, merger, record) if context.is_near(merger) => pass_on(outbox, merger, &record),
-                _ => return Err(Malformed("entries for another host")),
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes a message from a host of this row.
-    pub fn hold(&mut self, context: &Context, tally: &mut Tally, records: Bytes) -> Result<(), Malformed> {
-        self.held.push(records.clone());
-        split(context, records)
-            .try_for_each(|it| it.map(|(header, ..)| tally.receive(Step::Relay, header.counted)))
-    }
-
-    /// Sends on what it holds, once that is all. True if it did.
-    pub fn work(&mut self, context: &Context, tally: &Tally, outbox: &mut Outbox) -> Result<bool, Malformed> {
-        if self.held.is_empty() || !tally.is_complete(Step::Relay)? {
-            return Ok(false);
-        }
-        for record in std::mem::take(&mut self.held).into_iter().flat_map(|records| split(context, records)) {
-            let (_, merger, record) = record?;
-            let on_rail = context.topology().aggregator(context.topology().host(merger), context.me());
-            pass_on(outbox, if context.is_near(merger) { merger } else { on_rail }, &record);
-        }
-        Ok(true)
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.held.iter().map(Bytes::len).sum()
-    }
-}
-
-fn pass_on(outbox: &mut Outbox, to: Rank, record: &[u8]) {
-    outbox.add((to, Kind::Thin), record.len(), |out| out.extend_from_slice(record));
-}
-
-/// The header, the merger and all the bytes of each record. Nothing after an error is sound.
-fn split(
-    context: &Context,
-    mut records: Bytes,
-) -> impl Iterator<Item = Result<(Header, Rank, Bytes), Malformed>> {
-    let next = move |records: &mut Bytes| {
-        let (header, _, length) = take_record::<Header>(&mut records.clone())?;
-        Ok((header, context.bucket(header.position)?.merger, records.split_to(length)))
-    };
-    std::iter::from_fn(move || (!records.is_empty()).then(|| next(&mut records)))
 }

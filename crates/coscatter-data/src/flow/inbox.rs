@@ -20,24 +20,27 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-/// The order of buckets: by sweep, and then from the next host on, so that each host is sending to a different one.
+/// The order of buckets: by lap, and then from the next host on, so that each host is sending to a different one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Turn {
-    pub sweep: u32,
+    /// The first sweep of its lap.
+    lap: u32,
     hosts_on: u32,
+    pub sweep: u32,
     pub position: u64,
 }
 
 impl Turn {
-    /// No bucket of that sweep comes earlier.
+    /// No bucket of the lap that begins with that sweep comes earlier.
     pub fn first_of(sweep: u32) -> Turn {
-        Turn { sweep, hosts_on: 0, position: 0 }
+        Turn { lap: sweep, sweep, hosts_on: 0, position: 0 }
     }
 
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
         let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
-        Turn { sweep: context.routes.tiling.sweep(position), hosts_on, position }
+        let sweep = context.routes.tiling.sweep(position);
+        Turn { lap: context.lap(sweep).start, hosts_on, sweep, position }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
+use super::credit::Grant;
 use crate::combine::Entry;
 use bytemuck::{Pod, Zeroable};
 use bytes::{Buf, Bytes};
@@ -14,15 +15,21 @@ pub(crate) enum Message {
     Handoff,
     /// The answer: so many more spans have been read by each [`Stage`], and their pages can be used again.
     Return([u32; Stage::ALL.len()]),
-    /// Aggregator to merger, along a rail: records follow, each with a [`Header`]. It brings credit for the other way,
-    /// whose bytes are filled in as it leaves.
-    Data([u8; 4]),
-    /// Gateway or relay to a host, and on within it: the same, for any of its mergers and without credit.
-    Thin,
+    /// Gateway to the far end of its connection: records follow, each with a [`Header`], for any merger of that host.
+    Data(Grant),
+    /// From there to a merger, or from a relay to a host: the same, outside the connection's credit.
+    Forwarded,
     /// To a relay: the same, for the hosts of its column.
     Relay,
-    /// Merger to aggregator: records that cost so much credit have been merged.
-    Credit(u32),
+    /// Credit that can't wait for a message of entries, or the request for it.
+    Credit(Grant),
+    /// To a merger of this host: records wait for room in its window.
+    Blocked,
+    /// The answer: forwarded records of that cost have been merged, and the sweeps before `oldest` are finished.
+    Merged {
+        bytes: u32,
+        oldest: u32,
+    },
     /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
     Results,
     /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
@@ -35,22 +42,21 @@ pub(crate) enum Message {
         counts: Vec<(u64, u64)>,
     },
     /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
-    Requests([u8; 4]),
+    Requests(Grant),
     Gather,
 }
 
 /// The part of a rank that reads a span.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// The aggregator, which sends it by way of a third host; with all else for the merger's host; or straight to the merger.
+    /// The aggregator, which sends it by way of a third host, or straight to the merger's.
     Relay,
     Gateway,
-    Rail,
     Merger,
 }
 
 impl Stage {
-    pub const ALL: [Stage; 4] = [Stage::Relay, Stage::Gateway, Stage::Rail, Stage::Merger];
+    pub const ALL: [Stage; 3] = [Stage::Relay, Stage::Gateway, Stage::Merger];
 }
 
 /// What a reader must know of a list of spans.
@@ -156,8 +162,8 @@ pub(crate) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
 
 /// Whether a message, without its address, carries entries.
 pub fn has_entries(bytes: &Bytes) -> bool {
-    use Message::{Data, Gather, Relay, Requests, Thin};
-    matches!(Message::read(bytes), Ok((Data(_) | Thin | Relay | Requests(_) | Gather, data)) if !data.is_empty())
+    use Message::{Data, Forwarded, Gather, Relay, Requests};
+    matches!(Message::read(bytes), Ok((Data(_) | Forwarded | Relay | Requests(_) | Gather, data)) if !data.is_empty())
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 
 use super::conservation::Balance;
 use super::context::Context;
-use super::credit::{Credit, WAITING_RECORD_BYTES};
+use super::credit::{Credit, Grant, WAITING_RECORD_BYTES};
 use super::dictionary::Dictionary;
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
@@ -24,7 +24,7 @@ const LEAST_MESSAGE_BYTES: usize = 16 << 10;
 pub(crate) enum Kind {
     Results,
     Relay,
-    Thin,
+    Forwarded,
     Data,
     /// A gather's: the records that others wait for, requests, and answers. Those go last, or requests would be late.
     Prompt,
@@ -41,9 +41,9 @@ impl Kind {
         match self {
             Kind::Results => Message::Results,
             Kind::Relay => Message::Relay,
-            Kind::Thin => Message::Thin,
-            Kind::Data => Message::Data([0; 4]),
-            Kind::Requests => Message::Requests([0; 4]),
+            Kind::Forwarded => Message::Forwarded,
+            Kind::Data => Message::Data(Grant::default()),
+            Kind::Requests => Message::Requests(Grant::default()),
             Kind::Prompt | Kind::Answers => Message::Gather,
         }
     }
@@ -52,7 +52,8 @@ impl Kind {
     fn queue(self) -> usize {
         match self {
             Kind::Results | Kind::Prompt => RESULTS,
-            Kind::Relay | Kind::Thin | Kind::Data | Kind::Requests => ENTRIES,
+            Kind::Forwarded => FORWARDED,
+            Kind::Relay | Kind::Data | Kind::Requests => ENTRIES,
             Kind::Answers => ANSWERS,
         }
     }
@@ -61,8 +62,9 @@ impl Kind {
 /// The queues, in the order in which they are served.
 const NEAR: usize = 0;
 const RESULTS: usize = 1;
-const ENTRIES: usize = 2;
-const ANSWERS: usize = 3;
+const FORWARDED: usize = 2;
+const ENTRIES: usize = 3;
+const ANSWERS: usize = 4;
 
 #[derive(Default)]
 struct Stream {
@@ -82,16 +84,23 @@ pub(crate) struct Outbox {
     pub own: VecDeque<Bytes>,
     streams: BTreeMap<(Rank, Kind), Stream>,
     /// By queue: the streams whose first message can leave.
-    ready: [VecDeque<(Rank, Kind)>; 4],
+    ready: [VecDeque<(Rank, Kind)>; 5],
     waiting_for_more: Vec<(Rank, Kind)>,
+    /// The connection whose turn it is at the aggregator.
+    filling: Option<Rank>,
     near: Vec<Rank>,
     /// By the queue of their kind.
-    held_bytes: [usize; 4],
+    held_bytes: [usize; 5],
     limit_bytes: usize,
     result_limit_bytes: usize,
     /// See `Conditions`.
     pub near_unacked_bytes: usize,
     credit: Credit,
+    /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
+    pub merged_for_neighbours: Vec<(Rank, usize)>,
+    is_gather: bool,
+    /// The most that a record may cost.
+    record_cost: usize,
     pub link: Link,
     pub balance: Balance,
     /// The slots that need not be sent, or come, again.
@@ -111,12 +120,19 @@ impl Outbox {
             streams: BTreeMap::new(),
             ready: Default::default(),
             waiting_for_more: Vec::new(),
+            filling: None,
             near: context.neighbours().to_vec(),
-            held_bytes: [0; 4],
+            held_bytes: [0; _],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.job_config.outbox_bytes() },
             result_limit_bytes: context.result_limit_bytes(),
             near_unacked_bytes: 0,
-            credit: Credit::new(&context.settings, context.topology().hosts()),
+            credit: Credit::new(context),
+            merged_for_neighbours: Vec::new(),
+            is_gather: context.is_gather,
+            record_cost: match context.topology().ranks_a_connection() {
+                1 => usize::MAX,
+                _ => context.forwarding_bytes() / 2,
+            },
             link: Link::default(),
             balance: Balance::new(context.me()),
             dictionary: Dictionary::default(),
@@ -146,9 +162,10 @@ impl Outbox {
         self.send_now(to, self.begin(message));
     }
 
-    /// The most in a message of data, and so in a record.
+    /// The most in a record. It fits a message, and half of the window through which it may be forwarded.
     pub fn message_bytes(&self) -> usize {
-        (self.credit.most_cost - WAITING_RECORD_BYTES).min(self.link.most_message_bytes())
+        (self.credit.most_cost.min(self.record_cost) - WAITING_RECORD_BYTES)
+            .min(self.link.most_message_bytes())
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
@@ -158,7 +175,10 @@ impl Outbox {
         most_bytes: usize,
         write: impl FnOnce(&mut Payload) -> T,
     ) -> T {
-        let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
+        // On a slow link, a connection's turn is one message if its credit allows.
+        let is_turn = key.1 == Kind::Data && !self.link.is_fast;
+        let (start, limit) =
+            (self.start_bytes(key.1), if is_turn { self.credit.most_cost } else { self.message_bytes() });
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
         let is_full = |(open, cost): &(Payload, usize)| {
@@ -178,45 +198,59 @@ impl Outbox {
         debug_assert!(message.len() - before <= most_bytes);
         *cost += message.len() - before + surcharge;
         self.held_bytes[key.1.queue()] += message.len() - before;
-        if stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
+        self.filling = if key.1 == Kind::Data { Some(key.0) } else { self.filling };
+        let is_long = stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
+        if is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1 {
             self.offer(key);
-        } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
+        }
+        let stream = self.streams.entry(key).or_default();
+        if (key.1 == Kind::Data || !stream.is_ready)
+            && !std::mem::replace(&mut stream.is_waiting_for_more, true)
+        {
             self.waiting_for_more.push(key);
         }
         // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
-        if !self.link.is_fast && self.backlog(ENTRIES).is_worth_sending() {
-            self.flush();
+        if self.link.is_worth_sending(&self.backlog(ENTRIES)) {
+            self.flush_but(self.filling);
         }
         written
     }
 
     fn start_bytes(&self, kind: Kind) -> usize {
-        self.address.len() + 1 + if kind.needs_credit() { size_of::<u32>() } else { 0 }
+        self.address.len() + 1 + if kind.needs_credit() { size_of::<Grant>() } else { 0 }
     }
 
     /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
-        for key in std::mem::take(&mut self.waiting_for_more) {
+        self.flush_but(None);
+    }
+
+    fn flush_but(&mut self, filling: Option<Rank>) {
+        let mut waiting = std::mem::take(&mut self.waiting_for_more);
+        for key in waiting.extract_if(.., |&mut key| Some(key) != filling.map(|to| (to, Kind::Data))) {
             self.streams.entry(key).and_modify(|stream| stream.is_waiting_for_more = false);
             self.offer(key);
         }
+        self.waiting_for_more = waiting;
     }
 
-    /// Lists a stream as ready, if its credit covers its first message.
+    /// Lists a stream as ready, if its credit covers its first message. If not, it asks for more.
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
         let Some(&(_, cost)) = stream.messages.front() else { return };
         stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
-        let queue = if self.near.contains(&to) { NEAR } else { kind.queue() };
-        self.ready[queue].extend(stream.is_ready.then_some(key));
-        self.stats.credit_stalls += u64::from(!stream.is_ready);
+        if stream.is_ready {
+            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push_back(key);
+        }
+        self.stats.credit_stalls += 1;
+        if let Some(grant) = self.credit.ask(to) {
+            self.prompt.push_back((to, self.begin(&Message::Credit(grant)).into()));
+        }
     }
 
-    pub fn take_credit(&mut self, from: Rank, bytes: u32) {
-        if bytes > 0 {
-            self.credit.regain(from, bytes);
-            [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
-        }
+    pub fn take_credit(&mut self, from: Rank, grant: Grant) {
+        self.credit.regain(from, grant);
+        [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
     }
 
     /// Offers a stream, unless its only message is waiting for more.
@@ -230,11 +264,11 @@ impl Outbox {
         }
     }
 
-    /// Records of that cost, from an aggregator, have been merged.
+    /// Records of that cost, which came from `to`, have been merged, answered or passed on.
     pub fn give_credit(&mut self, to: Rank, cost: usize) {
-        if self.credit.earn(to, cost, if self.link.is_throttled { LEAST_MESSAGE_BYTES } else { usize::MAX }) {
-            let message = Message::Credit(self.credit.grant(to));
-            self.tell(to, &message);
+        match !self.is_gather && self.near.contains(&to) {
+            true => self.merged_for_neighbours.push((to, cost)),
+            false => self.credit.earn(to, cost),
         }
     }
 
@@ -278,35 +312,38 @@ impl Outbox {
 
     /// The next message. Records for other hosts come only if the links have room.
     pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
-        if let Some((to, bytes)) = self.prompt.pop_front() {
-            return Some((to, Lane::Control, bytes));
-        }
         self.link.is_full = room_bytes == 0;
         let open_queues = if self.link.is_full { 1 } else { self.ready.len() };
-        let (key @ (to, kind), (mut message, cost)) = loop {
-            let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
-            let stream = self.streams.get_mut(&key).expect("only streams are listed");
-            stream.is_ready = false;
-            // It may have outgrown its credit while it was listed.
-            match stream.messages.pop_front_if(|(_, cost)| {
-                !kind.needs_credit() || self.credit.covers(to, *cost, self.link.is_fast)
-            }) {
-                Some(first) => break (key, first),
-                None => self.stats.credit_stalls += 1,
+        loop {
+            if let Some((to, bytes)) = self.prompt.pop_front() {
+                return Some((to, Lane::Control, bytes));
             }
-        };
-        let start = self.start_bytes(kind);
-        if kind.needs_credit() {
-            self.credit.spend(to, cost);
-            // Credit that waited with the message would stop the other rank's link too.
-            let mut grant = self.credit.grant(to);
-            if self.link.is_throttled && grant as usize >= LEAST_MESSAGE_BYTES / 4 {
-                self.tell(to, &Message::Credit(std::mem::take(&mut grant)));
+            let Some(key) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front) else {
+                let (to, grant) = self.credit.answer()?;
+                return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
+            };
+            if let Some(message) = self.take_first(key) {
+                return Some((key.0, Lane::Bulk, message));
             }
-            message[start - size_of::<u32>()..start].copy_from_slice(&grant.to_le_bytes());
         }
-        self.held_bytes[kind.queue()] -= message.len() - start;
+    }
+
+    /// The first message of a stream that was ready, unless it has outgrown its credit since.
+    fn take_first(&mut self, key @ (to, kind): (Rank, Kind)) -> Option<Bytes> {
+        let (start, is_fast) = (self.start_bytes(kind), self.link.is_fast);
+        let stream = self.streams.get_mut(&key).expect("only streams are listed");
+        stream.is_ready = false;
+        let is_covered =
+            |(_, cost): &mut (_, usize)| !kind.needs_credit() || self.credit.covers(to, *cost, is_fast);
+        let first = stream.messages.pop_front_if(is_covered).map(|(mut message, cost)| {
+            if kind.needs_credit() {
+                let Grant(grant) = self.credit.spend(to, (cost, !stream.messages.is_empty()), is_fast);
+                message[start - grant.len()..start].copy_from_slice(&grant);
+            }
+            self.held_bytes[kind.queue()] -= message.len() - start;
+            message.freeze()
+        });
         self.offer_if_long(key);
-        Some((to, Lane::Bulk, message.freeze()))
+        first
     }
 }

@@ -1,9 +1,9 @@
 //! How far the aggregator runs ahead of the link, and whether it spends its core on saving bytes.
 
-/// A slow link takes several times as long over so much as a core takes over a message.
-const LEAST_MEAN_BYTES: usize = 4 << 10;
-/// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
-const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
+/// A slow link takes several times as long over so much as a core takes over a message. For a fast one, it outweighs the system call.
+const LEAST_MEAN_BYTES: [usize; 2] = [4 << 10, 16 << 10];
+/// The longest record on a slow link, where more urgent ones wait behind it, and on a fast one, where it should stay in the cache.
+const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 128 << 10];
 /// So many keep a slow link busy, beside those in flight.
 const LEAD_MESSAGES: usize = 8;
 /// What may wait for a fast link. More would leave the cache before it is sent.
@@ -22,7 +22,6 @@ pub(crate) enum Pace {
 #[derive(Default)]
 pub(crate) struct Link {
     pub is_fast: bool,
-    pub is_throttled: bool,
     /// As of the last poll.
     pub is_full: bool,
 }
@@ -36,14 +35,12 @@ pub(crate) struct Backlog {
     pub short: usize,
 }
 
-impl Backlog {
-    /// Whether the messages are, on average, long enough for a slow link.
-    pub fn is_worth_sending(&self) -> bool {
-        self.bytes >= (self.ready + self.short) * LEAST_MEAN_BYTES
-    }
-}
-
 impl Link {
+    /// Whether the messages are, on average, long enough.
+    pub fn is_worth_sending(&self, backlog: &Backlog) -> bool {
+        backlog.bytes >= (backlog.ready + backlog.short) * LEAST_MEAN_BYTES[usize::from(self.is_fast)]
+    }
+
     pub fn most_message_bytes(&self) -> usize {
         MOST_MESSAGE_BYTES[usize::from(self.is_fast)]
     }
@@ -52,7 +49,7 @@ impl Link {
     pub fn has_room_for_answers(&self, backlog: &Backlog) -> bool {
         let has_enough = match self.is_fast {
             true => backlog.bytes >= 4 * FAST_BACKLOG_BYTES,
-            false => backlog.bytes >= 2 * self.most_message_bytes() && backlog.is_worth_sending(),
+            false => backlog.bytes >= 2 * self.most_message_bytes() && self.is_worth_sending(backlog),
         };
         !has_enough && backlog.bytes < backlog.limit_bytes
     }
@@ -64,7 +61,7 @@ impl Link {
             true if !self.is_full && backlog.limit_bytes < usize::MAX / 2 => Pace::Wait,
             // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
             // yet to start theirs.
-            false if self.is_full && backlog.ready >= LEAD_MESSAGES && backlog.is_worth_sending() => {
+            false if self.is_full && backlog.ready >= LEAD_MESSAGES && self.is_worth_sending(backlog) => {
                 Pace::Wait
             }
             _ => Pace::Merge,

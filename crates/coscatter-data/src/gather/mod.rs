@@ -170,8 +170,7 @@ impl Gather {
         let is_near = context.is_near(from);
         let is_under_credit = matches!(message, Message::Requests(_));
         match message {
-            Message::Credit(bytes) => tools.outbox.take_credit(from, bytes),
-            Message::Requests(credit) => tools.outbox.take_credit(from, u32::from_le_bytes(credit)),
+            Message::Credit(grant) | Message::Requests(grant) => tools.outbox.take_credit(from, grant),
             Message::Gather => {}
             _ => return Err(Malformed("a scatter's message in a gather").into()),
         }
@@ -222,7 +221,6 @@ impl Gather {
         workspace.messages.prefault();
         let Gather { context, arrays, stager, asker, aggregator, answerer, tools, .. } = self;
         tools.outbox.link.is_fast = conditions.link_is_fast;
-        tools.outbox.link.is_throttled = conditions.is_throttled;
         let mut worked =
             answerer.work(context, (tools, arrays.as_ref().map(|arrays| arrays.block().bytes())))?;
         if let Some(arrays) = arrays.as_deref_mut() {

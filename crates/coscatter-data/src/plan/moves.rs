@@ -19,8 +19,7 @@ pub struct Plan {
     pub fan_in: Option<u32>,
     /// What patterns may keep from their last round.
     pub reuse: Reuse,
-    /// On rank 0, which made it: for about how many entries.
-    #[serde(skip)]
+    /// For about how many entries it was made. 0 if nothing was sampled.
     pub entries: u64,
     /// How often a pattern has used it again.
     #[serde(skip)]

@@ -40,7 +40,7 @@ struct Delivery {
     bucket: Bucket,
     header: Header,
     data: Bytes,
-    /// What it takes here, and the aggregator that gets so much credit for it, if it came along a rail.
+    /// What it takes here, and the aggregator that gets so much credit for it, unless it was relayed.
     bytes: usize,
     creditor: Option<Rank>,
 }
@@ -285,7 +285,7 @@ impl Merger {
         tools: &mut Tools,
         [end, remote_end]: [u32; 2],
     ) -> Result<Option<usize>, ExchangeError> {
-        let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, remote_end)];
+        let due = [(false, 0)..(false, context.lap(self.oldest).end), (true, 0)..(true, remote_end)];
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
@@ -509,6 +509,11 @@ impl Merger {
     #[cfg(test)]
     pub fn table_bytes(&self) -> usize {
         self.open.values().flat_map(|open| &open.table).map(Accumulator::bytes).sum()
+    }
+
+    /// The first sweep that is not finished. Records of its lap are taken without waiting for any other rank.
+    pub fn oldest(&self) -> u32 {
+        self.oldest
     }
 
     pub fn has_finished_any(&self) -> bool {

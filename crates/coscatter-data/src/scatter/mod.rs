@@ -12,6 +12,7 @@
 //! rank has set off without a plan, the plan moves nothing.
 
 mod aggregator;
+mod forwarder;
 mod merger;
 mod owner;
 #[cfg(test)]
@@ -26,7 +27,6 @@ use crate::combine::Block;
 use crate::flow::conditions::Conditions;
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
-use crate::flow::gateway::Forwarder;
 use crate::flow::inbox::Inboxes;
 use crate::flow::message::{Message, Stage};
 use crate::flow::outbox::Outbox;
@@ -44,6 +44,7 @@ use coscatter_base::{
 };
 use coscatter_channel::{Buffers, Lane, Topic};
 use coscatter_os::Region;
+use forwarder::Forwarder;
 use merger::{Merger, Tools};
 use owner::Owner;
 use std::sync::Arc;
@@ -224,17 +225,24 @@ impl Exchange {
         match (Message::read(bytes)?, context.is_near(from)) {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
-            ((Message::Data(credit), data), false) => {
-                outbox.take_credit(from, u32::from_le_bytes(credit));
+            ((Message::Data(grant), data), false) => {
+                outbox.take_credit(from, grant);
+                let own = forwarder.deliver((context, outbox), (Some(from), data))?;
+                merger.received(context, (tally, &outbox.buffers), Some(from), own)?
+            }
+            ((Message::Forwarded, data), false) => {
+                let own = forwarder.deliver((context, outbox), (None, data))?;
+                merger.received(context, (tally, &outbox.buffers), None, own)?
+            }
+            ((Message::Forwarded, data), true) => {
                 merger.received(context, (tally, &outbox.buffers), Some(from), data)?
             }
-            ((Message::Thin, data), _) => {
-                let buffers = outbox.buffers.clone();
-                let own = |own| merger.received(context, (&mut *tally, &buffers), None, own);
-                Forwarder::deliver(context, outbox, (from, data), own)?
+            ((Message::Blocked, _), true) => forwarder.asked(from),
+            ((Message::Merged { bytes, oldest }, _), true) => {
+                forwarder.merged(from, bytes, oldest.min(context.sweeps()))
             }
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
-            ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes),
+            ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
             ((Message::Sent { until, counts }, _), _) => tally.sent(from, until, counts)?,
             ((Message::Expected { until, counts }, _), _) if is_parent => {
@@ -252,7 +260,7 @@ impl Exchange {
         workspace.accumulators.shed(&self.context);
         workspace.accumulators.prefault(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
-        (outbox.link.is_fast, outbox.link.is_throttled) = (conditions.link_is_fast, conditions.is_throttled);
+        outbox.link.is_fast = conditions.link_is_fast;
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
@@ -271,6 +279,7 @@ impl Exchange {
             let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
+        forwarder.answer(context, outbox, merger.oldest());
         worked |= self.owner.settle(context, tally)?;
         if is_paused || !outbox.has_room_for_results() {
             outbox.flush();
@@ -338,12 +347,12 @@ impl Exchange {
 
     /// Whether some merger lacks entries that must pass through this rank. It cannot have voted then.
     pub fn is_awaited(&self) -> bool {
-        self.routed.aggregator.is_awaited(&self.routed.inboxes)
+        self.routed.aggregator.is_awaited(&self.routed.inboxes) || self.routed.forwarder.bytes() > 0
     }
 
     /// The ranks whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
-        self.routed.outbox.debtors()
+        self.routed.outbox.debtors().chain(self.routed.forwarder.debtors())
     }
 
     /// Leaves its memory for the next round, and gives its counts.

@@ -6,6 +6,7 @@
 use super::*;
 use crate::combine::{Accumulator, Element, Entry, Run};
 use crate::flow::accumulators::{self, Accumulators};
+use crate::flow::credit::Grant;
 use crate::flow::message::{Form, Header, take_record};
 use coscatter_base::{
     Cells, Durability, HostName, Incarnation, JobConfig, MemberInfo, Op, Policy, Topology, Type, Writes, mix,
@@ -29,7 +30,6 @@ const JOB_CONFIG: JobConfig = JobConfig {
 const CONDITIONS: Conditions = Conditions {
     link_is_fast: false,
     is_known_fast: false,
-    is_throttled: false,
     window_bytes: 32 << 10,
     can_report: true,
     near_unacked_bytes: 0,
@@ -194,7 +194,7 @@ fn report_cost_of_a_write() {
                     timed(&mut aggregator, || reader.handle((me, Some(pool.clone())), &body).unwrap());
                 } else if let (Message::Data(_), records) = Message::read(&body).unwrap() {
                     (bytes_sent, messages_sent) = (bytes_sent + bytes.len(), messages_sent + 1);
-                    all[at].0.routed.outbox.take_credit(to, records.len() as u32);
+                    all[at].0.routed.outbox.take_credit(to, Grant::new(1 << 30, false));
                     timed(&mut merger, || stand_in.merge(to, records));
                 }
             }

@@ -126,7 +126,7 @@ impl Source {
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
         let is_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
-        let pool_bytes = job_config.pool_bytes(context.topology().hosts()).min(region.bytes());
+        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
         let (is_sampled, pool_entries) =
             (pattern.is_none() && (!is_early || expected.is_some()), Pool::capacity(pool_bytes));
         let (partitioner, page_entries) =
@@ -351,9 +351,9 @@ impl Source {
         for spans in buckets {
             let merger = spans[0].1;
             let thin = lot.thin.as_ref().and_then(|thin| thin.get(&context.topology().host(merger)).copied());
-            let stage = thin.unwrap_or(if context.is_near(merger) { Stage::Merger } else { Stage::Rail });
-            let local_rank = context.topology().local_rank(gateway::reader(context, stage, merger));
-            lists[local_rank][stage as usize].extend(spans.iter().map(|&(span, _)| span));
+            let (reader, stage) = gateway::reader(context, thin, merger);
+            lists[context.topology().local_rank(reader)][stage as usize]
+                .extend(spans.iter().map(|&(span, _)| span));
         }
         // Once the input is read, pages are not used again, and need no account.
         if self.holds_input() {

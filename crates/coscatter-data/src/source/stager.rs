@@ -57,7 +57,7 @@ impl Stager {
         let (job_config, values) = (&context.settings.job_config, arrays.output().shape().1);
         let may_start_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
-        let pool_bytes = job_config.pool_bytes(context.topology().hosts()).min(region.bytes());
+        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
         let pattern = pattern.map(|(order, is_sampled)| (order, is_sampled && is_planned_for(context)));

@@ -161,7 +161,6 @@ fn a_vast_budget_loses_no_write_to_the_last_tiles_of_a_vast_array() {
         let conditions = Conditions {
             link_is_fast: true,
             is_known_fast: true,
-            is_throttled: false,
             window_bytes: 32 << 10,
             can_report: true,
             near_unacked_bytes: 0,

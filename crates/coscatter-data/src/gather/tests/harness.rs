@@ -250,7 +250,6 @@ impl Running {
             Conditions {
                 link_is_fast,
                 is_known_fast: link_is_fast,
-                is_throttled: false,
                 window_bytes: self.job.job_config().flight_bytes().min(300_000),
                 can_report: true,
                 near_unacked_bytes: 0,

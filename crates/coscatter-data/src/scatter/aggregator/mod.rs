@@ -3,8 +3,8 @@
 //! While the link is backed up it merges and encodes the entries, so a cell crosses the link once however many ranks
 //! wrote it. While it is not, they go as they are. `gateway` says which rank does this, and where it sends them.
 //!
-//! Invariant: a sweep's records are made before any later sweep's, but for streamed ones, which a merger takes at once.
-//! So what the oldest open sweep of the whole job lacks never waits behind anything, and credit cannot deadlock.
+//! Invariant: a lap's records are made before any later lap's, but for streamed ones, which a merger takes at once.
+//! So what the oldest open lap of the whole job lacks never waits behind anything, and credit cannot deadlock.
 
 mod record;
 
@@ -81,9 +81,7 @@ impl Aggregator {
             |inbox: &Inbox| inbox.first(u32::MAX, u32::MAX).is_some_and(|(turn, _)| inbox.count(turn, 1) > 0);
         self.has_failed
             || self.job.is_some()
-            || [Stage::Relay, Stage::Gateway, Stage::Rail]
-                .into_iter()
-                .any(|stage| has_entries(&inboxes[stage]))
+            || [Stage::Relay, Stage::Gateway].into_iter().any(|stage| has_entries(&inboxes[stage]))
     }
 
     pub fn bytes(&self) -> usize {
@@ -99,13 +97,11 @@ fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((
     // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
     let relayed = &inboxes[Stage::Relay];
     let relayed = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all());
-    let first = |stage: Stage| {
-        let until = Some(&inboxes[stage]).filter(|inbox| !inbox.is_empty())?.until();
-        let band_end = if context.is_planned { context.band_end(until) } else { until };
-        Some((inboxes[stage].first(until, band_end)?, stage))
-    };
-    let others = || [Stage::Gateway, Stage::Rail].into_iter().filter_map(first).min_by_key(|&(turn, _)| turn);
-    relayed.map(|turn| (turn, Stage::Relay)).or_else(others)
+    relayed.map(|turn| (turn, Stage::Relay)).or_else(|| {
+        let inbox = Some(&inboxes[Stage::Gateway]).filter(|inbox| !inbox.is_empty())?;
+        let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
+        Some((inbox.first(inbox.until(), band_end)?, Stage::Gateway))
+    })
 }
 
 fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
@@ -120,9 +116,9 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
             Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
         let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
         let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
-        // Thin traffic has room for only one record from each source.
+        // A relay has room for only one record from each source.
         let is_tagged = outbox.dictionary.is_in_use
-            && (stage == Stage::Rail || !is_raw)
+            && (stage == Stage::Gateway || !is_raw)
             && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
         Ok(Job {
             from,

@@ -258,7 +258,6 @@ impl Running {
             Conditions {
                 link_is_fast,
                 is_known_fast: link_is_fast,
-                is_throttled: false,
                 window_bytes: 32 << 10,
                 can_report: true,
                 near_unacked_bytes: 0,
@@ -316,7 +315,7 @@ impl Running {
     fn send(&mut self, (from, to): (Rank, Rank), lane: Lane, message: Bytes) {
         let entries = |message: &Bytes| match Topic::read(message).and_then(|(_, body)| Message::read(&body))
         {
-            Ok((Message::Data(_) | Message::Thin | Message::Relay, records)) => records.len(),
+            Ok((Message::Data(_) | Message::Forwarded | Message::Relay, records)) => records.len(),
             _ => 0,
         };
         if entries(&message) > 0 && self.roster.topology().host(from) != self.roster.topology().host(to) {

@@ -124,7 +124,6 @@ fn garbage_in_a_ranks_own_pool_stops_its_scatter_without_a_panic() {
             let conditions = Conditions {
                 link_is_fast: false,
                 is_known_fast: false,
-                is_throttled: false,
                 window_bytes: 32 << 10,
                 can_report: true,
                 near_unacked_bytes: 0,
@@ -166,7 +165,7 @@ fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
 
 #[test]
 fn a_record_that_ends_inside_an_entry_is_refused() {
-    for (kind, owner) in [(Message::Data([0; 4]), 0), (Message::Thin, 0)] {
+    for (kind, owner) in [(Message::Data(Default::default()), 0), (Message::Forwarded, 0)] {
         let is_accepted = |bytes: usize| {
             let (mut exchange, mut message) = (USUAL.start().members.remove(0).exchange, encode(&kind));
             let position = exchange.context.routes.tiling.position(Rank(owner), 0);

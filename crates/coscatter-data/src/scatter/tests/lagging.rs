@@ -24,7 +24,7 @@ const AIMS: [fn(u64, u64) -> u64; 6] = [
 ];
 
 /// A job of any shape, with a budget so small that every limit is met.
-fn any_job(seed: u64) -> Job {
+pub(super) fn any_job(seed: u64) -> Job {
     let mut draws = 0;
     let mut below = |bound: u64| {
         draws += 1;
@@ -253,7 +253,6 @@ fn merged_ahead(link_is_fast: bool) -> [u64; 2] {
                 Conditions {
                     link_is_fast,
                     is_known_fast: false,
-                    is_throttled: false,
                     window_bytes: 32 << 10,
                     can_report: true,
                     near_unacked_bytes: 0,
@@ -313,7 +312,7 @@ fn a_record_that_waits_for_its_sweep_does_not_keep_the_rest_of_its_message() {
     let mut running = job.start();
     let exchange = &mut running.members[0].exchange;
     let tiling = exchange.context.routes.tiling.clone();
-    let mut message = coscatter_base::codec::encode(&Message::Data([0; 4]));
+    let mut message = coscatter_base::codec::encode(&Message::Data(Default::default()));
     for (sweep, entries) in [(0, 1000), (1, 1)] {
         let position = tiling.position(Rank(0), sweep * tiling.sweep_values());
         let header = Header { position, counted: entries, form: Form::Raw, is_streamed: sweep == 0 };
@@ -326,7 +325,6 @@ fn a_record_that_waits_for_its_sweep_does_not_keep_the_rest_of_its_message() {
     let conditions = Conditions {
         link_is_fast: true,
         is_known_fast: true,
-        is_throttled: false,
         window_bytes: 1,
         can_report: true,
         near_unacked_bytes: 0,

@@ -1,5 +1,6 @@
 //! Exchanges that hand each other their messages. Every run is checked against sums of integers.
 
+mod gateways;
 mod harness;
 pub mod hostile;
 mod lagging;

@@ -105,10 +105,9 @@ fn the_first_step_is_not_much_slower_among_distant_hosts_whose_delays_vary() {
     assert!(first < 4 * second, "distance is taken for a queue: {first:?} against {second:?}");
 }
 
-/// The test above with other seeds, of which about one in ten fails. Any change of timing changes which.
+/// The test above with other seeds.
 #[test]
-#[should_panic(expected = "the first step is slow")]
-fn known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long() {
+fn the_first_step_among_distant_hosts_is_not_much_slower_whatever_the_seed() {
     let mut scenario = four_hosts(200_000, 12_500_000);
     let is_slow = (1..=32).any(|seed| {
         (scenario.seed, scenario.hardware.latency) = (seed, ms(15));
