@@ -7,6 +7,7 @@ mod disk;
 mod fault;
 mod ids;
 mod layout;
+pub mod networks;
 mod settings;
 mod stats;
 mod stop;

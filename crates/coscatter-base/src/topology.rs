@@ -2,6 +2,7 @@
 
 use super::ids::{Host, Incarnation, Rank};
 use super::settings::JobConfig;
+use crate::networks::{self, Networks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -37,6 +38,8 @@ pub struct MemberInfo {
     pub incarnation: Incarnation,
     /// Where it listens.
     pub address: SocketAddr,
+    /// Where else, for links.
+    pub networks: Networks,
     /// Where it runs.
     pub host: HostName,
     /// The random name of the store whose lock it holds. A bare rank makes one up at each start.
@@ -50,9 +53,16 @@ pub struct MemberInfo {
 pub struct Roster {
     member_infos: Vec<MemberInfo>,
     topology: Topology,
+    /// By rank, or empty.
+    preferred: Vec<Option<SocketAddr>>,
 }
 
 impl Roster {
+    /// Where a link to `rank` is dialled first, if not at its own address.
+    pub fn preferred_address(&self, rank: Rank) -> Option<SocketAddr> {
+        *self.preferred.get(rank.index())?
+    }
+
     /// The roster of `member_infos`, if they are those of ranks 0, 1, 2 and so on.
     pub fn new(member_infos: Vec<MemberInfo>) -> Option<Roster> {
         let in_order =
@@ -73,7 +83,11 @@ impl Roster {
         if let Some(domains) = Some(racks).filter(|racks| racks.len() > 1).or(machines) {
             topology.spread_over(domains);
         }
-        (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology })
+        let listening = member_infos.iter().zip(topology.ranks());
+        let preferred = networks::choose(&Vec::from_iter(
+            listening.map(|(it, rank)| (&it.networks, topology.local_rank(rank))),
+        ));
+        (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology, preferred })
     }
 
     /// The member infos, by rank.
@@ -351,6 +365,7 @@ mod tests {
                 incarnation,
                 address,
                 host: host(rank),
+                networks: Vec::new(),
                 store: 0,
                 job_config,
             };
@@ -371,6 +386,7 @@ mod tests {
                 incarnation: Incarnation(1),
                 address: ([127, 0, 0, 1], 1).into(),
                 host: HostName { name: (rank / 2).to_string(), machine: 0, domain: domain(rank / 2) },
+                networks: Vec::new(),
                 store: 0,
                 job_config,
             };

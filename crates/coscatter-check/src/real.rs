@@ -267,6 +267,7 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
         incarnation: Incarnation(0),
         address: ([127, 0, 0, 1], 0).into(),
         host: HostName { name: String::new(), machine: 0, domain: None },
+        networks: Vec::new(),
         store: state.members[rank].disk.store.into(),
         job_config,
     };

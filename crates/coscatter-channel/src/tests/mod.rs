@@ -27,6 +27,7 @@ impl Ranks {
             incarnation: Incarnation(1),
             address: ([127, 0, 0, 1], 1).into(),
             host: HostName { name: String::new(), machine, domain: None },
+            networks: Vec::new(),
             store: 0,
             job_config,
         };

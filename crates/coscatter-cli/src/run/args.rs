@@ -47,7 +47,7 @@ pub struct Args {
     /// The ports on which ranks may listen [default: any]
     #[arg(long, value_name = "LOW-HIGH", help_heading = SEVERAL)]
     pub ports: Option<String>,
-    /// The interface to use, by name or address [default: the one that routes to the seeds]
+    /// The interfaces to use, by name or address, with commas between [default: the fastest that all hosts share]
     #[arg(long, help_heading = SEVERAL)]
     pub interface: Option<String>,
 

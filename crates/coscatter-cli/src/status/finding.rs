@@ -14,6 +14,10 @@ const HOSTS_SHOWN: usize = 4;
 pub struct Finding {
     ranks: u32,
     hosts: Option<u32>,
+    /// The address at which links reach the rank that was asked, if it is not on the seeds' network.
+    network: Option<std::net::IpAddr>,
+    /// How many of its links take the seeds' network all the same.
+    fallbacks: u32,
     asked: Placed,
     asked_stage: String,
     /// The first round with no outcome. None while the job joins or closes.
@@ -90,6 +94,8 @@ impl Finding {
         Finding {
             ranks: view.size,
             hosts: view.hosts,
+            network: view.network.map(|address| address.ip()),
+            fallbacks: view.fallbacks,
             asked: placed(&view.rank),
             asked_stage: status.stage.clone(),
             round: is_in_round.then(|| status.decided.next()),
@@ -121,6 +127,15 @@ impl fmt::Display for Finding {
         let hosts = self.hosts.map_or(String::new(), |hosts| format!(" on {}", some(hosts as usize, "host")));
         let asked = name(std::slice::from_ref(&self.asked));
         writeln!(f, "job       {}{hosts}, as {asked} sees it", some(self.ranks as usize, "rank"))?;
+        let fallen = some(self.fallbacks as usize, "link");
+        match (self.network, self.fallbacks) {
+            (None, 0) => {}
+            (Some(ip), 0) => writeln!(f, "network   that of {ip}, not the seeds'")?,
+            (Some(ip), _) => {
+                writeln!(f, "network   that of {ip}, but {fallen} of this rank fell back to the seeds'")?
+            }
+            (None, _) => writeln!(f, "network   {fallen} of this rank fell back to the seeds'")?,
+        }
         let open = self.open_seconds.map_or(String::new(), |it| format!(" (called {it:.1} s ago)"));
         match (self.round, &*self.stage) {
             (Some(round), "idle") => writeln!(f, "now       between rounds; the next is {round}")?,

@@ -22,6 +22,10 @@ pub struct Overview {
     pub size: u32,
     /// The number of hosts, once all ranks have announced themselves.
     pub hosts: Option<u32>,
+    /// Where links reach this rank, if not on the network of the seeds.
+    pub network: Option<SocketAddr>,
+    /// How many of its links have fallen back to that.
+    pub fallbacks: u32,
     /// Who is being waited for.
     pub status: Status,
     /// How long ago this rank's caller made the oldest call that has no outcome.
@@ -42,6 +46,8 @@ impl Overview {
             rank,
             size,
             hosts: None,
+            network: None,
+            fallbacks: 0,
             status: Status { stage: "joining".into(), storing: vec![rank], ..Status::default() },
             open_seconds: None,
             outcomes: Vec::new(),
@@ -90,6 +96,8 @@ impl Node {
             rank,
             size: self.settings.job_config.size,
             hosts: self.mail.channels.roster().map(|roster| roster.topology().hosts() as u32),
+            network: self.preferred_address(rank),
+            fallbacks: 0,
             open_seconds: open.map(|open| self.mail.now.saturating_sub(open.began).as_secs_f64()),
             outcomes: self.last_outcomes(),
             host_names: named.filter_map(host_name).collect(),

@@ -40,8 +40,15 @@ impl Alone {
             JobConfig { size: 1, budget_bytes: JobConfig::min_budget_bytes(1), durability, keep: 2, policy };
         let (address, host) =
             (([127, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0, domain: None });
-        let member_info =
-            MemberInfo { rank, incarnation: Incarnation(1), address, host, store: 7, job_config };
+        let member_info = MemberInfo {
+            rank,
+            incarnation: Incarnation(1),
+            address,
+            host,
+            networks: Vec::new(),
+            store: 7,
+            job_config,
+        };
         let blocks = store.blocks.iter().map(|(id, records)| (*id, records[0].clone())).collect();
         let boot = StartupState {
             pool: Arc::new(Region::anonymous(member_info.job_config.staging_bytes()).unwrap()),

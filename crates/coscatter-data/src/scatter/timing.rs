@@ -60,6 +60,7 @@ fn roster() -> Arc<Roster> {
         incarnation: Incarnation(1),
         address: ([127, 0, 0, 1], 1).into(),
         host: HostName { name: String::new(), machine: (rank / ON_HOST).into(), domain: None },
+        networks: Vec::new(),
         store: 0,
         job_config: JOB_CONFIG,
     };

@@ -141,8 +141,15 @@ fn a_vast_budget_loses_no_write_to_the_last_tiles_of_a_vast_array() {
         let settings = Settings { rank: Rank(0), job_config, timeout, estimates: false, planted: None };
         let (host, address) =
             (HostName { name: String::new(), machine: 0, domain: None }, ([127, 0, 0, 1], 1).into());
-        let member_info =
-            MemberInfo { rank: Rank(0), incarnation: Incarnation(1), address, host, store: 0, job_config };
+        let member_info = MemberInfo {
+            rank: Rank(0),
+            incarnation: Incarnation(1),
+            address,
+            host,
+            networks: Vec::new(),
+            store: 0,
+            job_config,
+        };
         let pool = Arc::new(Region::anonymous(job_config.staging_bytes()).unwrap());
         let mut workspace = ManuallyDrop::new(Workspace::new(pool, Buffers::new(&job_config)));
         let zeros = Region::anonymous(TILES * size_of::<radix::Buffer>()).unwrap();

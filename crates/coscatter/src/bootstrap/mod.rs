@@ -2,6 +2,7 @@
 
 pub(crate) mod allgather;
 pub(crate) mod config;
+pub(crate) mod interfaces;
 pub(crate) mod key;
 mod launchers;
 pub(crate) mod store_folder;

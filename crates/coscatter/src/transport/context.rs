@@ -1,5 +1,6 @@
 //! What every part of the network side needs: who this rank is, the time, and the set of watched sockets.
 
+use super::socket::USUAL_TIMEOUT;
 use crate::bootstrap::key::Key;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::codec::encode;
@@ -10,6 +11,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use std::cell::Cell;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
@@ -25,8 +27,12 @@ pub(crate) trait Directory {
     fn ranks_on_host(&self) -> usize;
     /// Where payloads are put.
     fn buffers(&self) -> &Buffers;
-    /// What an asker from outside is told.
-    fn overview(&self) -> Vec<u8>;
+    /// Where that incarnation is dialled first, if not at its own address.
+    fn preferred_address(&self, _rank: Rank) -> Option<SocketAddr> {
+        None
+    }
+    /// What an asker from outside is told, if so many links have fallen back to the seeds' network.
+    fn overview(&self, fallbacks: u32) -> Vec<u8>;
 }
 
 impl Directory for Node {
@@ -42,8 +48,14 @@ impl Directory for Node {
         Node::buffers(self)
     }
 
-    fn overview(&self) -> Vec<u8> {
-        encode(&Node::overview(self))
+    fn preferred_address(&self, rank: Rank) -> Option<SocketAddr> {
+        Node::preferred_address(self, rank)
+    }
+
+    fn overview(&self, fallbacks: u32) -> Vec<u8> {
+        let mut overview = Node::overview(self);
+        overview.fallbacks = fallbacks;
+        encode(&overview)
     }
 }
 
@@ -87,6 +99,8 @@ pub(super) struct Context {
     pub rank: Rank,
     pub job_config: JobConfig,
     pub host: HostName,
+    /// `COSCATTER_TIMEOUT`, which TCP's limits follow.
+    pub timeout: Duration,
     /// What local links pass on. Without it, no other rank has this host name.
     pub pool_file: Option<CloseOnFork>,
     pub poll: mio::Poll,
@@ -106,6 +120,7 @@ impl Context {
             rank,
             job_config,
             host,
+            timeout: USUAL_TIMEOUT,
             pool_file: None,
             poll,
             now: Instant::now(),

@@ -2,7 +2,7 @@
 
 use super::context::{Context, Source};
 use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Handshake, Message, Word};
-use super::socket::{Socket, if_ready};
+use super::socket::{Limits, Socket, if_ready};
 use mio::Interest;
 use std::fmt::Display;
 use std::io;
@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-/// Leaves time for one repeat of a lost SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a preferred network. It leaves time for one repeat of a lost SYN.
+const PREFERRED_TIMEOUT: Duration = Duration::from_millis(1250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -26,6 +26,8 @@ enum Stage {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reach {
     Tcp,
+    /// By TCP, on another network than that of its own address.
+    Preferred,
     /// By the local socket, over which the proof passes our pool.
     Local,
     /// By TCP within a host, only to learn whether the peer is gone. A link made so would bring no pools.
@@ -39,6 +41,7 @@ pub(super) struct Dial {
     hello: Message,
     stage: Stage,
     started: Instant,
+    connect_timeout: Duration,
 }
 
 impl Dial {
@@ -51,7 +54,15 @@ impl Dial {
         hello: Message,
     ) -> io::Result<Dial> {
         context.watch(&socket, source, Interest::READABLE | Interest::WRITABLE)?;
+        let limits = Limits::of(context.timeout);
+        socket.set_limits(limits);
+        let connect_timeout = if reach == Reach::Preferred {
+            PREFERRED_TIMEOUT.min(context.timeout / 4)
+        } else {
+            limits.connect
+        };
         Ok(Dial {
+            connect_timeout,
             handshake: Handshake::new(socket),
             to,
             reach,
@@ -62,7 +73,11 @@ impl Dial {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.started + if self.stage == Stage::Connecting { CONNECT_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+        self.started + if self.stage == Stage::Connecting { self.connect_timeout } else { HANDSHAKE_TIMEOUT }
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        self.stage == Stage::Connecting
     }
 
     /// When it can go on without any event of its socket.

@@ -10,12 +10,13 @@ use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Handshake, Message, Word};
 use super::pool::View;
 use super::queue::Queue;
 use super::reader::Reader;
-use super::socket::Socket;
+use super::socket::{Limits, Socket};
 use coscatter_base::{Incarnation, MemberInfo, Rank};
 use coscatter_channel::Payload;
 use coscatter_core::node::Event;
 use coscatter_os::Region;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -54,6 +55,16 @@ enum Loss {
     Refused(Incarnation),
 }
 
+/// Which network the next dial takes, if the peer has a preferred one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Network {
+    Preferred,
+    /// That of its own address, since the preferred one has just failed.
+    Trying,
+    /// The same, and it has worked.
+    FallenBack,
+}
+
 pub(super) struct Link {
     pub peer: Rank,
     pub queue: Queue,
@@ -69,6 +80,11 @@ pub(super) struct Link {
     loss: Option<Loss>,
     /// At the last dial, the peer was on this host, had no local socket, and nobody spoke at its address.
     is_vacant: bool,
+    network: Network,
+    /// Neither network has connected, so if the second is the first to do so again, that may be chance.
+    was_cut: bool,
+    /// It is to be dialled once though no frame waits.
+    pub is_wanted: bool,
 }
 
 impl Link {
@@ -84,11 +100,22 @@ impl Link {
             crossed: None,
             loss: None,
             is_vacant: false,
+            network: Network::Preferred,
+            was_cut: false,
+            is_wanted: false,
         }
     }
 
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open(_))
+    }
+
+    pub fn is_dialling(&self) -> bool {
+        self.is_wanted || matches!(self.state, State::Dialling(_))
+    }
+
+    pub fn has_fallen_back(&self) -> bool {
+        self.network == Network::FallenBack
     }
 
     pub fn is_unused(&self) -> bool {
@@ -98,7 +125,7 @@ impl Link {
     /// Whether it has nothing to do until it is given a frame or a report from the poll.
     pub fn is_at_rest(&self) -> bool {
         let is_quiet = match &self.state {
-            State::Closed => true,
+            State::Closed => !self.is_wanted,
             State::Dialling(_) => false,
             State::Open(open) => !open.broken && open.pool.is_none() && open.transport.is_at_rest(),
         };
@@ -108,6 +135,7 @@ impl Link {
     /// Closes the link and drops its queue, and the core is not told.
     pub fn close(&mut self) {
         (self.state, self.queue, self.crossed, self.loss) = (State::Closed, Queue::default(), None, None);
+        self.is_wanted = false;
     }
 
     /// Closes the link, since its descriptor is needed. To the core it has broken.
@@ -116,8 +144,22 @@ impl Link {
     }
 
     fn lose(&mut self, refused: bool) {
+        let is_in_use = self.is_open() || !self.queue.is_empty() || self.loss.is_some();
+        if !self.is_open() && std::mem::replace(&mut self.network, Network::Preferred) != Network::Preferred {
+            self.was_cut = !refused;
+        }
         self.close();
-        self.loss = Some(if refused { Loss::Refused(self.incarnation) } else { Loss::Broken });
+        self.loss = is_in_use.then_some(if refused { Loss::Refused(self.incarnation) } else { Loss::Broken });
+    }
+
+    /// A dial has not reached the peer. Only at its own address does that say anything about it.
+    fn fail_dial(&mut self, context: &Context, reach: Reach, refused: impl FnOnce() -> bool) {
+        if reach == Reach::Preferred {
+            (self.state, self.network) = (State::Closed, Network::Trying);
+            (self.next_dial, self.is_wanted) = (context.now, true);
+        } else {
+            self.lose(refused());
+        }
     }
 
     /// The peer is known to have reached `incarnation`. A connection to an older one is lost.
@@ -133,7 +175,7 @@ impl Link {
     /// When [`run_due`](Link::run_due) next has something to do, if nothing happens before.
     pub fn due(&self) -> Option<Instant> {
         match &self.state {
-            State::Closed => Some(self.next_dial).filter(|_| !self.queue.is_empty()),
+            State::Closed => Some(self.next_dial).filter(|_| self.is_wanted || !self.queue.is_empty()),
             State::Dialling(dial) => Some(dial.resumes_at().unwrap_or(dial.deadline())),
             State::Open(_) => None,
         }
@@ -146,21 +188,39 @@ impl Link {
         }
         let hopeless = self.crossed.is_some_and(|since| context.now >= since + HANDSHAKE_TIMEOUT);
         match (&self.state, node.member_info(self.peer)) {
-            (State::Closed, Some(member_info)) if !hopeless => match self.dial(context, node, member_info) {
-                Ok(()) => self.advance_dial(context),
-                Err(error) => self.lose(dial::report(context, member_info.address, &error.into())),
-            },
+            (State::Closed, Some(member_info)) if !hopeless => {
+                let is_far = member_info.host != context.host;
+                let preferred = node
+                    .preferred_address(self.peer)
+                    .filter(|_| is_far && self.network == Network::Preferred);
+                let to = preferred.map_or((member_info.address, Reach::Tcp), |it| (it, Reach::Preferred));
+                match self.dial(context, node, member_info, to) {
+                    Ok(()) => self.advance_dial(context),
+                    Err(error) => {
+                        self.fail_dial(context, to.1, || dial::report(context, to.0, &error.into()))
+                    }
+                }
+            }
             (State::Dialling(dial), _) if context.now < dial.deadline() => self.advance_dial(context),
             (State::Dialling(dial), _) if dial.resumes_at().is_some() => {
                 context.warn_of_passing();
                 self.lose(false);
             }
+            (State::Dialling(dial), _) if dial.is_connecting() => {
+                self.fail_dial(context, dial.reach, || false)
+            }
             _ => self.lose(false),
         }
     }
 
-    fn dial(&mut self, context: &Context, node: &dyn Directory, member_info: &MemberInfo) -> io::Result<()> {
-        self.next_dial = context.now + BETWEEN_DIALS;
+    fn dial(
+        &mut self,
+        context: &Context,
+        node: &dyn Directory,
+        member_info: &MemberInfo,
+        (address, reach): (SocketAddr, Reach),
+    ) -> io::Result<()> {
+        (self.next_dial, self.is_wanted) = (context.now + BETWEEN_DIALS, false);
         self.incarnation = member_info.incarnation;
         let nearby = (member_info.host == context.host)
             .then(|| Socket::connect_locally(&context.key, member_info.address));
@@ -168,22 +228,24 @@ impl Link {
         let (socket, reach) = match nearby {
             Some(Ok(socket)) => (socket, Reach::Local),
             Some(Err(_)) => (Socket::connect(member_info.address)?, Reach::Check),
-            None => (Socket::connect(member_info.address)?, Reach::Tcp),
+            None => (Socket::connect(address)?, reach),
         };
         let (from, to) = (context.me(node), (self.peer, member_info.incarnation));
         let bytes = context.job_config.ring_bytes(node.ranks_on_host()) as u32;
         let hello = Message { from, to, bytes, ..Message::of(Word::Link) };
-        let dial = Box::new(Dial::new(context, self.source, socket, (member_info.address, reach), hello)?);
+        let dial = Box::new(Dial::new(context, self.source, socket, (address, reach), hello)?);
         self.state = State::Dialling(dial);
         Ok(())
     }
 
     fn advance_dial(&mut self, context: &Context) {
         let State::Dialling(dial) = &mut self.state else { return };
-        let to = dial.to;
+        let (to, reach) = (dial.to, dial.reach);
         if let Err(failure) = self.hear_verdict(context) {
             self.is_vacant &= matches!(failure, Failure::Broken(_));
-            self.lose(dial::report(context, to, &failure));
+            // A verdict has come from the peer itself, on whichever network.
+            let reach = if matches!(self.state, State::Dialling(_)) { reach } else { Reach::Tcp };
+            self.fail_dial(context, reach, || dial::report(context, to, &failure));
         }
     }
 
@@ -198,6 +260,14 @@ impl Link {
             (Word::Welcome, State::Dialling(dial)) => {
                 let (Handshake { socket, files, .. }, now) = (dial.handshake, Some(context.now));
                 if dial.reach != Reach::Local {
+                    if self.network == Network::Trying {
+                        self.network = Network::FallenBack;
+                        let peer = self.peer;
+                        context.warn(format_args!(
+                            "rank {peer} does not answer on the faster network, so its link takes the seeds'"
+                        ));
+                    }
+                    self.was_cut &= self.has_fallen_back();
                     return Ok(self.open(context, Box::new(Stream::new(socket)), None, now)?);
                 }
                 let [pool, rings] = passed(files)?;
@@ -270,6 +340,10 @@ impl Link {
         let welcome = Message::of(Word::Welcome);
         let Some(own_pool) = context.pool_file.as_ref().filter(|_| *local) else {
             handshake.say(&context.key, &welcome, &[])?;
+            let preferred = node.preferred_address(context.rank);
+            let has_fallen_back = preferred.is_some() && preferred != handshake.socket.address().ok();
+            self.network = if has_fallen_back { Network::FallenBack } else { Network::Preferred };
+            self.was_cut = false;
             return self
                 .open(context, Box::new(Stream::new(neighbour.handshake.socket)), None, None)
                 .map(|()| None);
@@ -300,7 +374,7 @@ impl Link {
         context.watch(descriptor, self.source, interest)?;
         let (reader, since) = (Box::new(Reader::new()), context.now);
         self.state = State::Open(Open { transport, reader, pool, since, welcomed, broken: false });
-        self.crossed = None;
+        (self.crossed, self.is_wanted) = (None, false);
         Ok(())
     }
 
@@ -312,10 +386,13 @@ impl Link {
     }
 
     /// Tends the connection, or gives it up if it carries nothing any more, and says so. The next read tells the core.
-    pub fn audit(&mut self, now: Instant) -> bool {
+    pub fn audit(&mut self, now: Instant, limits: Limits) -> bool {
         let State::Open(open) = &mut self.state else { return false };
         open.transport.tend();
-        open.broken |= open.transport.is_stuck(now);
+        open.broken |= open.transport.is_stuck(now, limits.unacknowledged);
+        if std::mem::take(&mut self.was_cut) {
+            (open.broken, self.network) = (true, Network::Preferred);
+        }
         open.broken
     }
 

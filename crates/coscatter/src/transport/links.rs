@@ -5,10 +5,11 @@ use super::context::{Context, Directory, Source};
 use super::handshake::HANDSHAKE_TIMEOUT;
 use super::link::Link;
 use super::reader::SCRATCH_BYTES;
+use super::socket::Limits;
 use coscatter_base::{JobConfig, Rank};
 use coscatter_channel::{Frame, Payload, Urgency};
 use coscatter_core::node::Event;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 /// About the most that a turn moves each way. The next turn goes on with the link whose turn it was.
@@ -17,6 +18,8 @@ const TURN_BYTES: usize = 4 << 20;
 const OWN_EXPENDABLE_BYTES: usize = 512;
 /// Nobody wakes for an audit: a rank that waits for a link keeps probing it, and so takes turns.
 const BETWEEN_AUDITS: Duration = Duration::from_millis(500);
+/// More dials at once would hold up the rounds that go on meanwhile.
+const DIALS_AHEAD: usize = 8;
 
 pub(super) struct Links {
     /// Every rank that has ever been a neighbour. A link's number is its place here.
@@ -33,6 +36,7 @@ pub(super) struct Links {
     /// At least the expendable bytes that wait. It is counted afresh only when it reaches `relay_bytes`.
     expendable_bound: usize,
     next_audit: Instant,
+    limits: Limits,
     /// Proven ranks of this host whose welcome waits until descriptors may be passed, oldest first, and when that is.
     unwelcomed: Vec<Neighbour>,
     welcomes_at: Instant,
@@ -41,10 +45,13 @@ pub(super) struct Links {
     /// The other links that may be in use, by number, the newest last. One pause can bring one from every rank.
     off_rails: Vec<usize>,
     most_off_rails: usize,
+    /// The peers that are still to be dialled ahead of need, and the links of those that are being dialled.
+    pub undialled: VecDeque<Rank>,
+    ahead: Vec<usize>,
 }
 
 impl Links {
-    pub fn new(job_config: &JobConfig) -> Links {
+    pub fn new(job_config: &JobConfig, timeout: Duration) -> Links {
         Links {
             all: Vec::new(),
             numbers: BTreeMap::new(),
@@ -56,11 +63,14 @@ impl Links {
             relay_bytes: job_config.relay_bytes(),
             expendable_bound: 0,
             next_audit: Instant::now(),
+            limits: Limits::of(timeout),
             unwelcomed: Vec::new(),
             welcomes_at: Instant::now(),
             rails: None,
             off_rails: Vec::new(),
             most_off_rails: usize::MAX,
+            undialled: VecDeque::new(),
+            ahead: Vec::new(),
         }
     }
 
@@ -198,10 +208,33 @@ impl Links {
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.active.iter().filter_map(|&number| self.all[number].due()).chain(self.welcomes_at()).min()
+        self.active
+            .iter()
+            .filter_map(|&number| self.all[number].due())
+            .chain(self.welcomes_at())
+            .chain(self.can_dial_ahead().then_some(self.welcomes_at))
+            .min()
+    }
+
+    fn can_dial_ahead(&self) -> bool {
+        let dials = || self.ahead.iter().filter(|&&number| self.all[number].is_dialling()).count();
+        !self.undialled.is_empty() && dials() < DIALS_AHEAD
+    }
+
+    /// How many links take the seeds' network, since the preferred one did not connect.
+    pub fn fallbacks(&self) -> u32 {
+        self.all.iter().filter(|link| link.has_fallen_back()).count() as u32
     }
 
     pub fn run_due(&mut self, context: &Context, node: &dyn Directory) {
+        while self.can_dial_ahead()
+            && let Some(peer) = self.undialled.pop_front()
+        {
+            let number = self.number(peer);
+            self.stir(number).is_wanted = self.all[number].is_unused();
+            self.ahead.retain(|&other| self.all[other].is_dialling());
+            self.ahead.push(number);
+        }
         self.welcome_due(context, node);
         self.active.iter().for_each(|&number| self.all[number].run_due(context, node));
         self.audit(context.now);
@@ -214,7 +247,7 @@ impl Links {
         }
         self.next_audit = now + BETWEEN_AUDITS;
         for number in 0..self.all.len() {
-            if self.all[number].audit(now) {
+            if self.all[number].audit(now, self.limits) {
                 self.stir(number);
             }
         }
@@ -256,6 +289,7 @@ impl Links {
 
     pub fn finish(&mut self) {
         self.unwelcomed.clear();
+        self.undialled.clear();
         self.all.iter_mut().for_each(Link::finish);
     }
 

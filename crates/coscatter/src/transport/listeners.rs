@@ -4,9 +4,10 @@ use super::bypass::{self, Meeting};
 use super::context::{Context, Source};
 use super::machine::io_error;
 use super::other_users;
-use super::socket::{Socket, if_ready};
+use super::socket::{Limits, Socket, if_ready};
 use crate::error::Error;
 use crate::os::user;
+use coscatter_base::networks::{Interface, Networks};
 use mio::Interest;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
@@ -50,24 +51,8 @@ impl Listeners {
         ports: Option<RangeInclusive<u16>>,
         seeds: &[SocketAddr],
     ) -> Result<(Listeners, SocketAddr), Error> {
-        let failed = |error: io::Error| match error.kind() {
-            ErrorKind::AddrNotAvailable => {
-                Error::bad_setting("COSCATTER_INTERFACE", format!("{ip} is not an address of this machine"))
-            }
-            _ => io_error(&format!("listening on {ip}"), &error),
-        };
-        let is_seed = |port| seeds.iter().any(|seed| seed.port() == port);
-        let own = match ports {
-            None => listen_anywhere(ip, is_seed).map_err(failed)?,
-            Some(ports) => listen_within(ip, &ports, is_seed).map_err(failed)?.ok_or_else(|| {
-                let (first, last) = ports.into_inner();
-                let advice = "allow one for each rank of this machine, beside the seeds' ports";
-                Error::bad_setting(
-                    "COSCATTER_PORTS",
-                    format!("no port in {first}-{last} is free on {ip}; {advice}"),
-                )
-            })?,
-        };
+        let failed = |error| listen_error(ip, &error);
+        let own = listen_on(ip, ports.as_ref(), seeds)?;
         let address = own.address().map_err(failed)?;
         let mut listeners = Listeners::default();
         (listeners.seeds, listeners.wanted_seeds) = (seeds.to_vec(), seed_addresses(ip, seeds));
@@ -82,6 +67,29 @@ impl Listeners {
         }
         listeners.take_seeds(context);
         Ok((listeners, address))
+    }
+
+    /// Listens on the other `interfaces` too. The first is that of the rank's own `address`.
+    pub fn add_networks(
+        &mut self,
+        context: &Context,
+        address: SocketAddr,
+        interfaces: &[Interface],
+        ports: Option<&RangeInclusive<u16>>,
+    ) -> Result<Networks, Error> {
+        let mut networks = Networks::from_iter(interfaces.first().map(|&own| (own, address.port())));
+        for &interface in interfaces.iter().skip(1) {
+            let port = listen_on(interface.ip, ports, &self.seeds).and_then(|socket| {
+                let port = socket.address().and_then(|it| self.add(context, socket).map(|()| it.port()));
+                port.map_err(|error| listen_error(interface.ip, &error))
+            });
+            match port {
+                Ok(port) => networks.push((interface, port)),
+                Err(error) if interface.merit.is_listed => return Err(error),
+                Err(error) => tracing::info!("leaving out a network: {error}"),
+            }
+        }
+        Ok(if networks.len() > 1 { networks } else { Networks::new() })
     }
 
     /// Where else to send a post for `to`. What goes to one seed goes to all, so the first that is wanted stands for them.
@@ -117,6 +125,7 @@ impl Listeners {
     }
 
     fn add(&mut self, context: &Context, socket: Socket) -> io::Result<()> {
+        socket.set_limits(Limits::of(context.timeout));
         context.watch(&socket, Source::Listener(self.all.len()), Interest::READABLE)?;
         self.all.push(Listener { socket, local: false, ready: false });
         Ok(())
@@ -245,6 +254,26 @@ pub(super) fn seed_addresses(ip: IpAddr, seeds: &[SocketAddr]) -> Vec<SocketAddr
     all.sort();
     all.dedup();
     all
+}
+
+fn listen_error(ip: IpAddr, error: &io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::AddrNotAvailable => {
+            Error::bad_setting("COSCATTER_INTERFACE", format!("{ip} is not an address of this machine"))
+        }
+        _ => io_error(&format!("listening on {ip}"), error),
+    }
+}
+
+fn listen_on(ip: IpAddr, ports: Option<&RangeInclusive<u16>>, seeds: &[SocketAddr]) -> Result<Socket, Error> {
+    let (failed, is_seed) =
+        (|error| listen_error(ip, &error), |port| seeds.iter().any(|it| it.port() == port));
+    let Some(ports) = ports else { return listen_anywhere(ip, is_seed).map_err(failed) };
+    listen_within(ip, ports, is_seed).map_err(failed)?.ok_or_else(|| {
+        let (first, last) = (ports.start(), ports.end());
+        let advice = "allow one for each rank of this machine, beside the seeds' ports";
+        Error::bad_setting("COSCATTER_PORTS", format!("no port in {first}-{last} is free on {ip}; {advice}"))
+    })
 }
 
 fn listen_anywhere(ip: IpAddr, is_seed: impl Fn(u16) -> bool) -> io::Result<Socket> {

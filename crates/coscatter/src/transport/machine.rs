@@ -1,5 +1,6 @@
 //! What a rank must find out about its machine: which address to use, its name, and its descriptor limit.
 
+use crate::bootstrap::interfaces;
 use crate::error::Error;
 use crate::os::close_on_fork;
 use coscatter_base::HostName;
@@ -31,10 +32,10 @@ pub(super) fn io_error(doing: &str, error: &io::Error) -> Error {
     Error::from_io(doing, format_args!("{error}{advice}"))
 }
 
-/// The address to listen on and to tell others: that of `interface`, else the one that routes to the seeds.
+/// The address to listen on and to tell others: the first of `interface`, else the one that routes to the seeds.
 pub(super) fn choose_address(interface: Option<&str>, seeds: &[SocketAddr]) -> Result<IpAddr, Error> {
     if let Some(interface) = interface {
-        return address_of(interface, seeds.first().is_none_or(SocketAddr::is_ipv4));
+        return Ok(interfaces::listed(interface, seeds.first().is_none_or(SocketAddr::is_ipv4))?[0].ip);
     }
     let (near, far): (Vec<_>, Vec<_>) = seeds.iter().map(SocketAddr::ip).partition(IpAddr::is_loopback);
     if let Some(seed) = far.first() {
@@ -60,23 +61,6 @@ fn route_to(target: IpAddr) -> Option<IpAddr> {
 fn first_outward_address() -> Option<IpAddr> {
     let all = if_addrs::get_if_addrs().ok()?;
     all.iter().map(if_addrs::Interface::ip).find(|ip| ip.is_ipv4() && !ip.is_loopback())
-}
-
-fn address_of(interface: &str, prefer_ipv4: bool) -> Result<IpAddr, Error> {
-    let wrong = |problem| Error::bad_setting("COSCATTER_INTERFACE", problem);
-    match interface.parse::<IpAddr>() {
-        Ok(ip) if ip.is_unspecified() => {
-            return Err(wrong(format!("other ranks cannot dial {ip}; name one address or interface")));
-        }
-        Ok(ip) => return Ok(ip),
-        Err(_) => {}
-    }
-    let all = if_addrs::get_if_addrs().map_err(|error| io_error("listing the interfaces", &error))?;
-    let addresses = all.iter().filter(|each| each.name == interface).map(if_addrs::Interface::ip);
-    addresses.min_by_key(|ip| ip.is_ipv4() != prefer_ipv4).ok_or_else(|| {
-        let known: Vec<_> = all.iter().map(|each| format!("{} ({})", each.name, each.ip())).collect();
-        wrong(format!("no interface `{interface}` has an address; use one of {}", known.join(", ")))
-    })
 }
 
 /// Equal for two ranks only if they share a kernel, the names of local sockets, a user, and a link.

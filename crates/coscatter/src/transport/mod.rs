@@ -33,11 +33,13 @@ pub(crate) use inquiry::{Absence, offer, ranks_with_sockets};
 pub use inquiry::{ask, ranks_here};
 pub(crate) use stand_in::StandIn;
 
+use crate::bootstrap::interfaces;
 use crate::bootstrap::key::Key;
 use crate::error::Error;
 use acceptor::{Acceptor, Arrival};
 use bytes::Bytes;
 use context::{Context, Source};
+use coscatter_base::networks::Networks;
 use coscatter_base::{HostName, JobConfig, Rank};
 use coscatter_channel::{Frame, Urgency};
 use coscatter_core::node::Event;
@@ -63,6 +65,7 @@ pub(crate) struct NetConfig {
     pub key: Key,
     pub rank: Rank,
     pub job_config: JobConfig,
+    pub timeout: Duration,
     pub seeds: Vec<SocketAddr>,
     pub interface: Option<String>,
     pub ports: Option<RangeInclusive<u16>>,
@@ -74,6 +77,7 @@ pub(crate) struct NetConfig {
 pub(crate) struct Net {
     context: Context,
     address: SocketAddr,
+    networks: Networks,
     pool: Arc<Region>,
     waker: Arc<mio::Waker>,
     events: mio::Events,
@@ -111,21 +115,28 @@ impl Net {
         let waker = mio::Waker::new(poll.registry(), Source::Waker.token()).map_err(failed)?;
         let host = HostName { domain: config.domain, ..machine::host_name(config.host, ip) };
         let mut context = Context::new(config.key, config.rank, config.job_config, host, poll);
-        let (listeners, address) = if alone {
+        let (mut listeners, address) = if alone {
             (Listeners::default(), SocketAddr::new(ip, 0))
         } else {
-            Listeners::bind(&context, ip, config.ports, &config.seeds)?
+            Listeners::bind(&context, ip, config.ports.clone(), &config.seeds)?
         };
+        let interfaces = match config.interface.as_ref().filter(|_| !alone) {
+            Some(setting) => interfaces::listed(setting, ip.is_ipv4())?,
+            None => interfaces::as_good_as(ip),
+        };
+        let networks = listeners.add_networks(&context, address, &interfaces, config.ports.as_ref())?;
+        context.timeout = config.timeout;
         if config.job_config.size > 1 {
             share_memory(&mut context, &listeners);
         }
         Ok(Net {
             address,
+            networks,
             pool: pool::map_own(context.pool_file.as_deref(), &config.job_config)?,
             waker: Arc::new(waker),
             events: mio::Events::with_capacity(EVENTS_A_TURN),
             acceptor: Acceptor::new(listeners, places),
-            links: Links::new(&config.job_config),
+            links: Links::new(&config.job_config, config.timeout),
             posts: Posts::new(places, bypass::Meeting::new(&context.key, &config.seeds)),
             spares: Vec::new(),
             armed: false,
@@ -141,6 +152,11 @@ impl Net {
     /// Where this rank listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Where else, for links.
+    pub fn networks(&self) -> Networks {
+        self.networks.clone()
     }
 
     /// Where this rank runs.
@@ -172,6 +188,11 @@ impl Net {
             self.links.set_rails(rails, usize::MAX);
             self.share_descriptors();
         }
+    }
+
+    /// Makes the links to `peers`, a few at a time, so that the first large round finds them open.
+    pub fn dial_ahead(&mut self, peers: impl Iterator<Item = Rank>) {
+        self.links.undialled = peers.collect();
     }
 
     /// Shares out the descriptors that the rails and the program leave, so that no burst of connections takes the store's.
@@ -342,8 +363,10 @@ impl Net {
             match arrival {
                 Arrival::Post(message) => deliver.push(Event::Post(message)),
                 Arrival::Neighbour(neighbour) => self.links.admit(context, node, neighbour),
-                Arrival::Asker(asker) => inquiry::answer(&context.key, asker, &node.overview()),
                 Arrival::Spare(spare, offer) => self.spares.push((spare, offer)),
+                Arrival::Asker(asker) => {
+                    inquiry::answer(&context.key, asker, &node.overview(self.links.fallbacks()))
+                }
             }
         }
         self.links.read(node, deliver);

@@ -16,10 +16,10 @@ use std::time::Duration;
 const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 1 << 16;
-/// TCP doubles its pause after each loss, so it would notice late that a cut has healed. Start afresh instead.
-pub(super) const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
-/// TCP takes a cut for a long round trip, and then waits as long to repeat a loss. This is the least cap allowed.
-const LONGEST_PAUSE_MS: libc::c_int = 1000;
+/// The default of `COSCATTER_TIMEOUT`. With a shorter one, TCP's limits would leave no time for a single repeat.
+pub(super) const USUAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a socket may hold unsent. The rest waits in its link's queue, where control overtakes it.
+const UNSENT_BYTES: libc::c_int = 256 << 10;
 /// Since Linux 6.15. `libc` lacks the name.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// How often a dial that waits for an answer asks the other kernel whether it still knows the connection.
@@ -30,6 +30,25 @@ const DEFER_SECONDS: libc::c_int = 3;
 const SO_PASSRIGHTS: libc::c_int = 83;
 /// The most files that one message passes: a pool and rings.
 const MOST_FILES: usize = 2;
+
+/// How long TCP waits, in a job with some timeout.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    /// Between two repeats. TCP takes a cut for a long round trip, and would then wait as long to repeat a loss.
+    pause: Duration,
+    /// For a connection to be made.
+    pub connect: Duration,
+    /// For an acknowledgement. TCP doubles its pause after each loss, so it would notice late that a cut has healed.
+    pub unacknowledged: Duration,
+}
+
+impl Limits {
+    pub fn of(timeout: Duration) -> Limits {
+        // The kernel allows no pause of over two minutes.
+        let timeout = timeout.clamp(USUAL_TIMEOUT, 120 * USUAL_TIMEOUT);
+        Limits { pause: timeout / 10, connect: timeout / 5, unacknowledged: timeout / 2 }
+    }
+}
 
 /// A stream socket, TCP or local.
 pub(super) struct Socket(CloseOnFork);
@@ -43,11 +62,15 @@ impl Socket {
     fn tcp(address: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::new(if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 })?;
         sockopt::set_tcp_nodelay(&socket, true)?;
-        // Some sandboxes lack this option, and it only saves time.
-        let _ = sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
-        socket.wish(TCP_RTO_MAX_MS, LONGEST_PAUSE_MS);
+        socket.wish(libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         socket.avoid_bbr();
         Ok(socket)
+    }
+
+    /// Some sandboxes lack these options, and they only save time. A local socket has no use for them.
+    pub fn set_limits(&self, limits: Limits) {
+        self.wish(libc::TCP_USER_TIMEOUT, limits.unacknowledged.as_millis() as libc::c_int);
+        self.wish(TCP_RTO_MAX_MS, limits.pause.as_millis() as libc::c_int);
     }
 
     /// BBR paces a connection by its last rates, which in an all-to-all say nothing of its next burst. So

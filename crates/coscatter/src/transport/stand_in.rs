@@ -53,7 +53,7 @@ impl StandIn {
         acceptor.run_due(context, view);
         for arrival in acceptor.arrivals() {
             match arrival {
-                Arrival::Asker(asker) => inquiry::answer(&context.key, asker, &view.overview()),
+                Arrival::Asker(asker) => inquiry::answer(&context.key, asker, &view.overview(0)),
                 // Some rank is joining, and needs the seeds in the hands of one that passes member infos on.
                 Arrival::Post(_) | Arrival::Neighbour(_) => acceptor.give_up_seeds(),
                 // It offers itself again.
@@ -76,7 +76,7 @@ impl Directory for View {
         &self.1
     }
 
-    fn overview(&self) -> Vec<u8> {
+    fn overview(&self, _: u32) -> Vec<u8> {
         encode(&self.0)
     }
 }

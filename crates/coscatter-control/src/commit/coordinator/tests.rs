@@ -14,7 +14,15 @@ fn learnt_under_seal(outcome: Outcome) -> Option<Outcome> {
     let member_info = |rank: u32| {
         let (address, host) =
             (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: rank.into(), domain: None });
-        MemberInfo { rank: Rank(rank), incarnation: Incarnation(1), address, host, store: 0, job_config }
+        MemberInfo {
+            rank: Rank(rank),
+            incarnation: Incarnation(1),
+            address,
+            host,
+            networks: Vec::new(),
+            store: 0,
+            job_config,
+        }
     };
     let roster = Arc::new(Roster::new(vec![member_info(0), member_info(1)]).unwrap());
     let mut channels = Channels::new(&settings, Incarnation(1));

@@ -87,7 +87,15 @@ fn a_voter_that_has_stored_a_pending_config_of_the_running_epoch_is_not_lost_and
     let member_infos = [Rank(0), Rank(1)].map(|rank| {
         let (address, host) =
             (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0, domain: None });
-        MemberInfo { rank, incarnation: Incarnation(1), address, host, store: 0, job_config }
+        MemberInfo {
+            rank,
+            incarnation: Incarnation(1),
+            address,
+            host,
+            networks: Vec::new(),
+            store: 0,
+            job_config,
+        }
     });
     let epoch = |number| {
         let voters = vec![(Rank(0), 0), (Rank(1), 0)];

@@ -34,7 +34,15 @@ fn roster(job_config: JobConfig, name: u64) -> Arc<Roster> {
         let (name, machine) = if rank == 0 { (name, 0) } else { (1, 1) };
         let (address, host) =
             (([10, 0, 0, 1], 1).into(), HostName { name: machine.to_string(), machine, domain: None });
-        MemberInfo { rank: Rank(rank), incarnation: Incarnation(name), address, host, store: 0, job_config }
+        MemberInfo {
+            rank: Rank(rank),
+            incarnation: Incarnation(name),
+            address,
+            host,
+            networks: Vec::new(),
+            store: 0,
+            job_config,
+        }
     };
     Roster::new((0..job_config.size).map(member_info).collect()).unwrap().into()
 }

@@ -143,6 +143,7 @@ impl Job {
             incarnation: Incarnation(1),
             address: ([127, 0, 0, 1], 1).into(),
             host: HostName { name: String::new(), machine: (self.host)(rank).into(), domain: None },
+            networks: Vec::new(),
             store: 0,
             job_config,
         };

@@ -172,6 +172,7 @@ impl Running {
             incarnation: Incarnation(1),
             address: ([127, 0, 0, 1], 1).into(),
             host: HostName { name: String::new(), machine: (job.host)(rank).into(), domain: None },
+            networks: Vec::new(),
             store: 0,
             job_config,
         };

@@ -3,7 +3,9 @@
 //! Names may not resolve and there may be no default route, so neither is used. Nor is anything probed: a
 //! probe to the wrong network waits for a timeout. The ranks compare their interfaces instead.
 
+use crate::bootstrap::interfaces;
 use crate::error::{Error, Result};
+use coscatter_base::networks::Interface;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
@@ -17,49 +19,23 @@ pub(super) struct Machine {
     /// Equal for ranks that share a loopback. `None` if that is unknown, or they must not use it.
     loopback: Option<String>,
     /// The fastest first.
-    addresses: Vec<Address>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Address {
-    ip: IpAddr,
-    prefix_bits: u8,
+    addresses: Vec<Interface>,
 }
 
 impl Machine {
-    /// This rank's machine. With an `interface`, a name or an address, only that is shown.
+    /// This rank's machine. With a list of interfaces, only its first is shown.
     pub fn here(interface: Option<&str>) -> Result<Machine> {
-        let mut found = if_addrs::get_if_addrs()
-            .map_err(|error| Error::from_io("listing the network interfaces", error))?;
-        found.retain(|it| match interface {
-            Some(wanted) => it.name == wanted || wanted.parse() == Ok(it.ip()),
-            None => !it.is_loopback() && !it.is_link_local(),
-        });
-        if let (Some(wanted), []) = (interface, &found[..]) {
-            return Err(interface_error(format!("this machine has no interface or address `{wanted}`")));
-        }
-        found.sort_by_cached_key(|it| (-speed_mbit(&it.name), it.ip().is_ipv6()));
-        let address = |it: &if_addrs::Interface| match &it.addr {
-            if_addrs::IfAddr::V4(v4) => Address { ip: it.ip(), prefix_bits: v4.prefixlen },
-            if_addrs::IfAddr::V6(v6) => Address { ip: it.ip(), prefix_bits: v6.prefixlen },
+        let (mut addresses, most) = match interface {
+            Some(setting) => (interfaces::listed(setting, true)?, 1),
+            None => (interfaces::outward()?, MAX_ADDRESSES),
         };
+        addresses.truncate(most);
         let loopback = if interface.is_none() { network_stack() } else { None };
-        Ok(Machine { loopback, addresses: found.iter().take(MAX_ADDRESSES).map(address).collect() })
+        Ok(Machine { loopback, addresses })
     }
 
     fn shares_loopback(&self, other: &Machine) -> bool {
         self.loopback.is_some() && self.loopback == other.loopback
-    }
-}
-
-impl Address {
-    fn is_on_link(self, ip: IpAddr) -> bool {
-        let same_bits = match (self.ip, ip) {
-            (IpAddr::V4(a), IpAddr::V4(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
-            (IpAddr::V6(a), IpAddr::V6(b)) => (a.to_bits() ^ b.to_bits()).leading_zeros(),
-            _ => return false,
-        };
-        same_bits >= self.prefix_bits.into()
     }
 }
 
@@ -87,11 +63,6 @@ fn network_stack() -> Option<String> {
     Some(format!("{}{}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
 }
 
-fn speed_mbit(interface: &str) -> i64 {
-    let text = fs::read_to_string(format!("/sys/class/net/{interface}/speed")).unwrap_or_default();
-    text.trim().parse().unwrap_or(0).max(0)
-}
-
 fn interface_error(problem: String) -> Error {
     Error::bad_setting("COSCATTER_INTERFACE", problem)
 }
@@ -103,7 +74,11 @@ mod tests {
     fn machine(name: &str, addresses: &[&str]) -> Machine {
         let address = |text: &&str| {
             let (ip, bits) = text.split_once('/').unwrap();
-            Address { ip: ip.parse().unwrap(), prefix_bits: bits.parse().unwrap() }
+            Interface {
+                merit: Default::default(),
+                ip: ip.parse().unwrap(),
+                prefix_bits: bits.parse().unwrap(),
+            }
         };
         Machine { loopback: Some(name.to_owned()), addresses: addresses.iter().map(address).collect() }
     }

@@ -146,6 +146,7 @@ fn net_config(config: &Config, settings: &Settings, key: Key) -> NetConfig {
         key,
         rank: settings.rank,
         job_config: settings.job_config,
+        timeout: settings.timeout,
         seeds: config.seeds.clone(),
         interface: config.interface.clone(),
         ports: config.ports.clone(),
@@ -166,6 +167,7 @@ fn boot(
         incarnation: Incarnation(wall_clock.as_nanos() as u64),
         address: net.address(),
         host: net.host(),
+        networks: net.networks(),
         store: found.id,
         job_config: settings.job_config,
     };

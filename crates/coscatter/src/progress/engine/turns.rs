@@ -310,6 +310,7 @@ impl Engine {
                 let is_first =
                     !matches!(std::mem::replace(&mut self.admission, Admission::Begun), Admission::Begun);
                 self.net.set_rails(self.node.rails());
+                self.net.dial_ahead(self.node.links_to_dial().into_iter());
                 self.spin.share_host(self.node.ranks_on_host());
                 self.busy_poll.share_host(self.node.ranks_on_host());
                 match self.check_limits() {

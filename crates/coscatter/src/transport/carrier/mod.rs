@@ -10,7 +10,7 @@ use coscatter_channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// An ordered stream of bytes each way. No call blocks, and after an error that direction is dead.
 pub(super) trait Transport: Send {
@@ -43,8 +43,8 @@ pub(super) trait Transport: Send {
     /// Called at each audit, about twice a second.
     fn tend(&mut self) {}
 
-    /// Whether written bytes have stood still for too long, judging by this call and the earlier ones.
-    fn is_stuck(&mut self, _now: Instant) -> bool {
+    /// Whether written bytes have stood still for `limit`, judging by this call and the earlier ones.
+    fn is_stuck(&mut self, _now: Instant, _limit: Duration) -> bool {
         false
     }
 

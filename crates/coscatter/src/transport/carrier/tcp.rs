@@ -1,12 +1,12 @@
 //! A link over a plain socket: TCP, between hosts.
 
 use super::Transport;
-use crate::transport::socket::{Socket, UNACKNOWLEDGED, if_ready};
+use crate::transport::socket::{Socket, if_ready};
 use coscatter_channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub(in crate::transport) struct Stream {
     socket: Socket,
@@ -91,7 +91,7 @@ impl Transport for Stream {
     }
 
     /// The kernel's own limit counts only from its first repeat, and it may put that off.
-    fn is_stuck(&mut self, now: Instant) -> bool {
+    fn is_stuck(&mut self, now: Instant, limit: Duration) -> bool {
         if self.arrived == self.written {
             return false;
         }
@@ -99,7 +99,7 @@ impl Transport for Stream {
         if std::mem::replace(&mut self.arrived, arrived) != arrived {
             self.waiting_since = None;
         }
-        arrived != self.written && now >= *self.waiting_since.get_or_insert(now) + UNACKNOWLEDGED
+        arrived != self.written && now >= *self.waiting_since.get_or_insert(now) + limit
     }
 
     fn finish(&mut self) {

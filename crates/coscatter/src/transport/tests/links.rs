@@ -362,7 +362,7 @@ fn a_connection_is_given_up_if_its_bytes_stand_still_but_not_if_they_move_or_hav
     let mut peers = linked(["a", "b"]);
     let mut now = Instant::now();
     let mut audit = |peers: &mut [Peer]| {
-        now += crate::transport::socket::UNACKNOWLEDGED;
+        now += crate::transport::socket::USUAL_TIMEOUT / 2;
         peers[0].net.links.audit(now);
         peers[0].turn(Duration::ZERO);
     };
@@ -401,4 +401,23 @@ fn links_off_the_rails_make_room_for_each_other_whoever_dials_and_those_on_them_
         run(&mut peers, |peers| peers[to as usize].frames.len() == 1);
     }
     assert_eq!(peers[0].losses, [(2, false), (3, false), (5, false)]);
+}
+
+#[test]
+fn a_longer_timeout_gives_a_connection_whose_bytes_stand_still_longer() {
+    let timeout = Duration::from_secs(100);
+    let patient = Peer::new(NetConfig { timeout, ..config(0, "a") }, 10);
+    let mut peers = [patient, Peer::new(config(1, "b"), 10)];
+    let other = peers[1].member_info.clone();
+    peers[0].learn(&other);
+    peers[0].send(1, frame(0, 0), ORDINARY);
+    run(&mut peers, |peers| !peers[1].frames.is_empty());
+    peers[0].send(1, frame(1, 12 << 20), ORDINARY);
+    let began = Instant::now();
+    let lost_after = (1..100).find(|&seconds| {
+        peers[0].net.links.audit(began + Duration::from_secs(seconds));
+        peers[0].turn(Duration::from_millis(1));
+        !peers[0].losses.is_empty()
+    });
+    assert!(lost_after.is_none_or(|seconds| seconds >= 50), "{lost_after:?}");
 }

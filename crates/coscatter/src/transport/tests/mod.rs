@@ -4,6 +4,7 @@ mod bulk;
 pub(crate) mod confined;
 mod links;
 mod measure;
+mod networks;
 mod other_users;
 mod pools;
 mod posts;
@@ -37,7 +38,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const BOTH_WAYS: [[&str; 2]; 2] = [["a", "b"], ["a", "a"]];
 const OVERVIEW: &[u8] = b"what a rank is doing";
 
-struct MemberInfos(BTreeMap<Rank, MemberInfo>, Buffers);
+struct MemberInfos(BTreeMap<Rank, MemberInfo>, Buffers, Option<std::net::SocketAddr>);
 
 impl Directory for MemberInfos {
     fn member_info(&self, rank: Rank) -> Option<&MemberInfo> {
@@ -52,7 +53,11 @@ impl Directory for MemberInfos {
         &self.1
     }
 
-    fn overview(&self) -> Vec<u8> {
+    fn preferred_address(&self, _: Rank) -> Option<std::net::SocketAddr> {
+        self.2
+    }
+
+    fn overview(&self, _: u32) -> Vec<u8> {
         OVERVIEW.to_vec()
     }
 }
@@ -65,6 +70,7 @@ fn config(rank: u32, host: &str) -> NetConfig {
         key,
         rank: Rank(rank),
         job_config: JOB_CONFIG,
+        timeout: super::socket::USUAL_TIMEOUT,
         seeds: Vec::new(),
         interface: None,
         ports: None,
@@ -109,9 +115,16 @@ impl Peer {
     fn new(config: NetConfig, incarnation: u64) -> Peer {
         let (rank, job_config, incarnation) = (config.rank, config.job_config, Incarnation(incarnation));
         let net = Net::bind(config).unwrap();
-        let member_info =
-            MemberInfo { rank, incarnation, address: net.address(), host: net.host(), store: 0, job_config };
-        let member_infos = MemberInfos([(rank, member_info.clone())].into(), Buffers::new(&job_config));
+        let member_info = MemberInfo {
+            rank,
+            incarnation,
+            address: net.address(),
+            host: net.host(),
+            networks: net.networks(),
+            store: 0,
+            job_config,
+        };
+        let member_infos = MemberInfos([(rank, member_info.clone())].into(), Buffers::new(&job_config), None);
         Peer {
             net,
             member_info,

@@ -1,0 +1,76 @@
+//! The network interfaces of this machine.
+
+use crate::error::{Error, Result};
+use coscatter_base::networks::{Interface, Merit};
+use std::cmp::Reverse;
+use std::net::IpAddr;
+
+/// How the names of InfiniBand, Slingshot, Omni-Path and Aries begin.
+const FABRICS: [&str; 4] = ["ib", "hsn", "opa", "ipogif"];
+/// The most that a rank listens on unasked. Each makes every roster longer.
+const MOST_UNASKED: usize = 4;
+
+fn list() -> Result<Vec<if_addrs::Interface>> {
+    if_addrs::get_if_addrs().map_err(|error| Error::from_io("listing the network interfaces", error))
+}
+
+fn attribute(interface: &str, name: &str) -> Option<u32> {
+    std::fs::read_to_string(format!("/sys/class/net/{interface}/{name}")).ok()?.trim().parse().ok()
+}
+
+fn is_tunnel(interface: &str) -> bool {
+    let wires = [libc::ARPHRD_ETHER, libc::ARPHRD_INFINIBAND].map(u32::from);
+    attribute(interface, "type").is_some_and(|kind| !wires.contains(&kind))
+}
+
+fn describe(found: &if_addrs::Interface) -> Interface {
+    let is_fabric = FABRICS.iter().any(|start| found.name.starts_with(start));
+    let prefix_bits = match &found.addr {
+        if_addrs::IfAddr::V4(v4) => v4.prefixlen,
+        if_addrs::IfAddr::V6(v6) => v6.prefixlen,
+    };
+    let merit = Merit { is_listed: false, mbit: attribute(&found.name, "speed").unwrap_or(0), is_fabric };
+    Interface { ip: found.ip(), prefix_bits, merit }
+}
+
+/// Those that may lead to other machines, the best first.
+pub(crate) fn outward() -> Result<Vec<Interface>> {
+    let all = list()?;
+    let mut found =
+        Vec::from_iter(all.iter().filter(|it| !it.is_loopback() && !it.is_link_local()).map(describe));
+    found.sort_by_key(|it| (Reverse(it.merit), it.ip.is_ipv6()));
+    Ok(found)
+}
+
+/// That of `ip`, and the best of those that are no worse. None beside a loopback, or a tunnel, which may be there to encrypt.
+pub(crate) fn as_good_as(ip: IpAddr) -> Vec<Interface> {
+    if ip.is_loopback() || list().is_ok_and(|all| all.iter().any(|it| it.ip() == ip && is_tunnel(&it.name))) {
+        return Vec::new();
+    }
+    let all = outward().unwrap_or_default();
+    let Some(own) = all.iter().find(|it| it.ip == ip) else { return Vec::new() };
+    let others = all.iter().filter(|it| it.merit >= own.merit && !own.is_on_link(it.ip));
+    [own].into_iter().chain(others).take(MOST_UNASKED).copied().collect()
+}
+
+/// Those of `COSCATTER_INTERFACE`, in its order. There is at least one.
+pub(crate) fn listed(setting: &str, prefers_ipv4: bool) -> Result<Vec<Interface>> {
+    let wrong = |problem| Error::bad_setting("COSCATTER_INTERFACE", problem);
+    let find = |word: &str| {
+        let given = word.parse::<IpAddr>().ok();
+        if let Some(ip) = given.filter(IpAddr::is_unspecified) {
+            return Err(wrong(format!("other ranks cannot dial {ip}; name an address or an interface")));
+        }
+        let all = list().or_else(|error| given.map(|_| Vec::new()).ok_or(error))?;
+        let named = all.iter().filter(|it| it.name == word || Some(it.ip()) == given);
+        let found = named.min_by_key(|it| it.ip().is_ipv4() != prefers_ipv4).map(describe);
+        // Only listening shows whether any other address is this machine's.
+        let unlisted = given.map(|ip| Interface { ip, prefix_bits: u8::MAX, merit: Merit::default() });
+        let found = found.or(unlisted).ok_or_else(|| {
+            let known = Vec::from_iter(all.iter().map(|it| format!("{} ({})", it.name, it.ip())));
+            wrong(format!("no interface `{word}` has an address; use one of {}", known.join(", ")))
+        })?;
+        Ok(Interface { merit: Merit { is_listed: true, ..found.merit }, ..found })
+    };
+    setting.split(',').map(str::trim).map(find).collect()
+}
