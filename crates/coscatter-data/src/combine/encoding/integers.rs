@@ -8,6 +8,8 @@ use coscatter_base::Malformed;
 const MARK_BITS: u32 = 9;
 /// The bits that name a place in a word.
 const PLACE_BITS: u32 = 6;
+/// Places go so many at a time, whether or not a word has so many. A loop that stopped at its last would be mispredicted.
+const STRIDE: u32 = 7;
 /// About the bits that say how many ones a word has.
 const COUNT_BITS: u64 = 2;
 
@@ -27,14 +29,22 @@ pub(super) fn write(out: &mut Writer, words: &[u64]) {
     }
     out.put(mask(MARK_BITS), MARK_BITS);
     column::write_signed(out, words.iter().map(|word| word.count_ones().into()));
-    out.burst(listed, |burst| {
-        for mut word in words.iter().copied() {
-            while word != 0 {
-                burst.put_short(word.trailing_zeros().into(), PLACE_BITS);
-                word &= word - 1;
+    out.burst(
+        listed,
+        #[inline(always)]
+        |burst| {
+            for mut word in words.iter().copied() {
+                while word != 0 {
+                    let (mut places, count) = (0, word.count_ones().min(STRIDE));
+                    for nth in 0..STRIDE {
+                        places |= u64::from(word.trailing_zeros() % u64::BITS) << (nth * PLACE_BITS);
+                        word &= word.wrapping_sub(1);
+                    }
+                    burst.put_short(places, count * PLACE_BITS);
+                }
             }
-        }
-    });
+        },
+    );
 }
 
 fn mean(words: &[u64]) -> u64 {
@@ -48,11 +58,24 @@ pub(super) fn read(input: &mut Reader, words: &mut [u64]) -> Result<(), Malforme
     }
     input.skip(MARK_BITS.into());
     column::read_signed(input, words)?;
+    let mut rest = *input;
     for word in words {
         if *word > u64::BITS.into() {
             return Err(Malformed("a word has more ones than bits"));
         }
-        *word = (0..*word).fold(0, |flags, _| flags | 1 << input.get(PLACE_BITS));
+        let mut left = std::mem::take(word) as u32;
+        while left != 0 {
+            let count = left.min(STRIDE);
+            let places = rest.get(count * PLACE_BITS);
+            // Those that it lacks repeat the first.
+            let repeated = (places & mask(PLACE_BITS)) * (mask(STRIDE * PLACE_BITS) / mask(PLACE_BITS));
+            let places = places | repeated << (count * PLACE_BITS);
+            for nth in 0..STRIDE {
+                *word |= 1 << (places >> (nth * PLACE_BITS) & mask(PLACE_BITS));
+            }
+            left -= count;
+        }
     }
+    *input = rest;
     Ok(())
 }

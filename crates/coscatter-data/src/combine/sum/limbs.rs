@@ -25,6 +25,9 @@ pub const MOST_UNCHECKED_TERMS: usize = 1 << 16;
 const CARRIED_BITS: i32 = 102;
 const _: () = assert!(TERM_BITS + (FULL_BIT - (LOW_BITS - 1)) + 1 == CARRIED_BITS);
 
+/// How many terms decide a scale.
+pub(super) const SAMPLE: usize = 15;
+
 /// The term zero, which only marks its slot as touched.
 pub const ZERO_TERM: Limbs = [-1, 1 << LOW_BITS];
 
@@ -55,7 +58,7 @@ impl Scale {
     ///
     /// It leaves room for terms that are sums of many such, but does not follow one outlier.
     pub fn of(words: impl Iterator<Item = u64>) -> Option<Scale> {
-        let (mut sample, mut count) = ([0; 15], 0);
+        let (mut sample, mut count) = ([0; SAMPLE], 0);
         let fields = words.filter(|word| word << 1 != 0).map(|word| (word >> 52) as i32 & 0x7ff);
         for (place, field) in sample.iter_mut().zip(fields.filter(|&field| field != 0x7ff)) {
             (*place, count) = (field, count + 1);

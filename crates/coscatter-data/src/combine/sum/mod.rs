@@ -257,7 +257,11 @@ impl Table for ExactSum {
         writes.fetch_start();
         self.writes = self.writes.saturating_add(writes.len());
         self.is_marked &= self.planes.is_open() || self.writes <= self.planes.slots() / SLOTS_A_MARKED_WRITE;
-        self.scale = self.scale.or_else(|| Scale::of((0..writes.len()).map(|at| writes.get(at).1)));
+        if self.scale.is_none() {
+            // From all over, since the first of a sorted run may be the hottest cells.
+            let spread = (0..writes.len()).step_by(writes.len() / limbs::SAMPLE + 1);
+            self.scale = Scale::of(spread.chain(0..writes.len()).map(|at| writes.get(at).1));
+        }
         while writes.len() > 0 {
             let count =
                 if self.planes.is_open() { self.add_to_planes(writes) } else { self.add_to_limbs(writes) };

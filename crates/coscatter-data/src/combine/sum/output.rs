@@ -33,6 +33,9 @@ impl ExactSum {
         );
         self.touched.put_back(&run.slots[run.words.len()..]);
         run.slots.truncate(run.words.len());
+        if self.planes.is_open() {
+            self.planes.clear_lowest(&run.slots);
+        }
         let is_empty = self.touched.is_empty();
         if is_empty {
             debug_assert!(self.list.is_empty(), "a listed term belongs to no touched slot");
@@ -112,7 +115,9 @@ impl ExactSum {
         let fits = run.words.len() + run.extra_words.len() <= max_entries;
         if fits {
             run.extra_slots.resize(run.extra_words.len(), slot);
-            self.planes.clear(place..place + 1);
+            if !self.planes.is_open() {
+                self.planes.limbs()[place] = Limbs::default();
+            }
             self.list.truncate(others);
             self.infinities
                 .get_mut(place / 64)
@@ -188,11 +193,9 @@ impl ExactSum {
                 if planes.is_open() {
                     let mut wide = Wide::ZERO;
                     for (word, &slot) in words.iter_mut().zip(slots) {
-                        planes.load(slot as usize, &mut wide);
-                        planes.clear(slot as usize..slot as usize + 1);
-                        *word = wide.round(ty);
+                        *word = planes.round(slot as usize, ty, &mut wide);
                     }
-                    return;
+                    return planes.clear_lowest(slots);
                 }
                 let (table, mut gathered) = (planes.limbs(), [Limbs::default(); 64]);
                 for (words, slots) in words.chunks_mut(64).zip(slots.chunks(64)) {
@@ -216,8 +219,7 @@ impl ExactSum {
             let (mut wide, mut words) = (Wide::ZERO, [0; 64]);
             for (nth, &touched) in self.touched.words().iter().enumerate() {
                 for at in ones(touched) {
-                    self.planes.load(64 * nth + at, &mut wide);
-                    words[at] = wide.round(T::TYPE);
+                    words[at] = self.planes.round(64 * nth + at, T::TYPE, &mut wide);
                 }
                 out.set(nth, touched, &mut words, |word| word);
                 self.planes.clear(64 * nth..64 * (nth + 1));

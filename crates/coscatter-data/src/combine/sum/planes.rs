@@ -4,10 +4,11 @@
 //! They move when a term lies beyond them, which is rare: the next tile begins with the planes of the last.
 
 use super::limbs::Limbs;
-use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Wide, digits_of};
+use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Wide, digits_of, digits_of_normal, round_if_clear};
 use crate::combine::table::{NoMemory, table};
 use crate::combine::touched::mark;
 use crate::combine::writes::Writes;
+use coscatter_base::Type;
 use coscatter_os::cpu::prefetch;
 use coscatter_os::memory::{Buffer, Mapping};
 use std::ops::Range;
@@ -120,10 +121,11 @@ impl Planes {
             mark(touched, slot & mask);
         }
         for at in 0..count {
-            let (place, [lower, upper]) = digits_of(words[at]);
-            let place = if words[at] << 1 == 0 { used.start } else { place };
+            let (place, [lower, upper]) = digits_of_normal(words[at]);
+            let (term, zero) = (f64::from_bits(words[at]), (used.start, 0, 0));
+            let (place, lower, upper) = if term == 0.0 { zero } else { (place, lower, upper) };
             let fits = (place as i64 >= used.start as i64) & (place as i64 + 1 < used.end as i64);
-            let fits = fits & f64::from_bits(words[at]).is_finite();
+            let fits = fits & term.is_finite() & ((term.abs() >= f64::MIN_POSITIVE) | (term == 0.0));
             // An index beyond the memory, which the bounds check finds.
             indices[at] = if fits { indices[at] + place - first } else { memory.len() };
             (digits[0][at], digits[1][at]) = (lower, upper);
@@ -171,19 +173,40 @@ impl Planes {
         true
     }
 
+    #[inline(always)]
+    fn digits(&self, slot: usize) -> &[i64] {
+        &self.memory[self.start(slot) + self.used.start - self.held.start..][..self.used.len()]
+    }
+
     /// Gives a slot's sum to `wide`, which is zero.
     #[inline(always)]
     pub fn load(&self, slot: usize, wide: &mut Wide) {
-        wide.load(
-            self.used.start,
-            &self.memory[self.start(slot) + self.used.start - self.held.start..][..self.used.len()],
-        );
+        wide.load(self.used.start, self.digits(slot));
+    }
+
+    /// The word of a slot's sum, rounded once to the nearest value of `ty`. `wide` is scratch.
+    #[inline(always)]
+    pub fn round(&self, slot: usize, ty: Type, wide: &mut Wide) -> u64 {
+        round_if_clear(self.used.start, self.digits(slot), ty).unwrap_or_else(
+            #[inline(always)]
+            || {
+                self.load(slot, wide);
+                wide.round(ty)
+            },
+        )
     }
 
     /// Where a slot's limbs or digits start.
     #[inline(always)]
     fn start(&self, slot: usize) -> usize {
         slot * if self.is_open { self.held.len() } else { 2 }
+    }
+
+    /// Clears the lowest touched slots. Doing so as each is read would stall the loads of the next.
+    pub fn clear_lowest(&mut self, slots: &[u32]) {
+        for near in slots.chunk_by(|a, b| b - a <= 8) {
+            self.clear(near[0] as usize..near[near.len() - 1] as usize + 1);
+        }
     }
 
     /// Clears the limbs or digits of some slots.

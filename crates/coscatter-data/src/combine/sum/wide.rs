@@ -29,16 +29,62 @@ pub(super) fn is_special(word: u64) -> bool {
 /// The place of a term's lower digit, and its two digits, both with its sign. Those of a special word are zero.
 #[inline(always)]
 pub(super) fn digits_of(word: u64) -> (usize, [i64; 2]) {
-    let (exponent, fraction) = ((word >> 52) as u32 & 0x7ff, word & FRACTION);
-    let (magnitude, bit) = match exponent {
-        1..0x7ff => (fraction | 1 << 52, exponent - 1),
-        0 => (fraction, 0),
-        _ => (word & PAYLOAD, (OVERFLOW_BIT + (word >> OVERFLOW_WIDTH & 1) as usize * OVERFLOW_WIDTH) as u32),
-    };
-    let (place, shift, sign) = (bit / DIGIT_BITS as u32, bit % DIGIT_BITS as u32, word as i64 >> 63);
-    let digits =
-        [(magnitude << shift) as i64 & DIGIT_MASK, (magnitude >> (DIGIT_BITS as u32 - shift)) as i64];
+    match word >> 52 & 0x7ff {
+        1..0x7ff => digits_of_normal(word),
+        0 => digits_at(word, word & FRACTION, 0),
+        _ => digits_at(
+            word,
+            word & PAYLOAD,
+            OVERFLOW_BIT as u64 + (word >> OVERFLOW_WIDTH & 1) * OVERFLOW_WIDTH as u64,
+        ),
+    }
+}
+
+/// The same for a normal number. For any other word it means nothing.
+#[inline(always)]
+pub(super) fn digits_of_normal(word: u64) -> (usize, [i64; 2]) {
+    digits_at(word, word & FRACTION | 1 << 52, (word >> 52).wrapping_sub(1) & 0x7ff)
+}
+
+/// The same for a `magnitude` that is shifted up by `bit`, with the sign of `word`.
+#[inline(always)]
+fn digits_at(word: u64, magnitude: u64, bit: u64) -> (usize, [i64; 2]) {
+    const WIDTH: u64 = DIGIT_BITS as u64;
+    // A division in one vector instruction, which is exact below 2^12.
+    let place = (bit * (1u64 << 20).div_ceil(WIDTH)) >> 20;
+    let (shift, sign) = ((bit - place * WIDTH) % 64, word as i64 >> 63);
+    let digits = [(magnitude << shift) as i64 & DIGIT_MASK, (magnitude >> ((WIDTH - shift) % 64)) as i64];
     (place as usize, digits.map(|digit| (digit ^ sign) - sign))
+}
+
+/// Rounds the uncarried `digits` from `place` on by their highest three, unless that leaves any doubt (Ziv's test).
+///
+/// It does near a tie, where digits cancel, and at the ends of the range of doubles.
+#[inline(always)]
+pub(super) fn round_if_clear(place: usize, digits: &[i64], ty: Type) -> Option<u64> {
+    const fn power(exponent: isize) -> f64 {
+        f64::from_bits(((1023 + exponent) as u64) << 52)
+    }
+    let (mut top, mut at) = (0, 0);
+    for &digit in digits {
+        (top, at) = (select(digit != 0, at, top), at + 1usize);
+    }
+    let digit = |below: usize| digits.get(top.wrapping_sub(below)).copied().unwrap_or(0);
+    let (a, b, c) = (digit(0), digit(1), digit(2));
+    if (a.unsigned_abs() | b.unsigned_abs()) >> 62 != 0 || !(2..DIGITS - 2).contains(&(place + top)) {
+        return None;
+    }
+    // In units of `b`. Each of `a` and `b` is a double and what that lacks, and Knuth's TwoSum adds those doubles.
+    let (base, lacks) = (power(DIGIT_BITS as isize), |digit: i64| (digit - digit as f64 as i64) as f64);
+    let (first, second) = (a as f64 * base, b as f64);
+    let sum = first + second;
+    let lost = (first - (sum - (sum - first))) + (second - (sum - first));
+    let rest = (lost + lacks(a) * base) + (lacks(b) + c as f64 / base);
+    // The terms of `rest` are 2^-52 of the doubles, and `c` is below 2^7. Lower digits come to less than 2^-48.
+    let doubt = (first.abs() + second.abs()) * power(if ty == Type::F32 { -50 } else { -100 }) + power(-40);
+    let unit = power(((place + top - 1) * DIGIT_BITS) as isize - 1074);
+    let word = |sum: f64| if ty == Type::F32 { f64::from((sum * unit) as f32) } else { sum * unit }.to_bits();
+    Some(word(sum + (rest - doubt))).filter(|&least| least == word(sum + (rest + doubt)))
 }
 
 /// The word of the `f32` nearest to a sum, from the double next to it on zero's side.
@@ -175,4 +221,28 @@ impl Wide {
                 (upper, self.nonzero | u64::from(upper != 0) << (lower + 1));
         }
     }
+}
+
+#[test]
+fn rounding_by_the_highest_digits_agrees_with_rounding_by_all_and_mostly_suffices() {
+    use coscatter_base::mix;
+    let (cases, mut clear) = (1_000_000, 0);
+    for case in 0..cases {
+        // Few ones make ties, and a digit may cancel the one above it.
+        let mut digits = [0; 5];
+        for (at, dice) in (0..5).rev().map(|at| (at, mix(case << 3 | at as u64))) {
+            digits[at] = (mix(dice) as i64 >> (dice % 64).max((dice >> 6) % 2 * 62)) << ((dice >> 8) % 64);
+            if at < 4 && (dice >> 16) % 8 == 0 {
+                digits[at + 1] = -(digits[at] >> DIGIT_BITS);
+            }
+        }
+        let (ty, place) = [(Type::F64, mix(!case) % 35), (Type::F32, 12 + mix(!case) % 6)][case as usize % 2];
+        let mut wide = Wide::ZERO;
+        wide.load(place as usize, &digits);
+        if let Some(word) = round_if_clear(place as usize, &digits, ty) {
+            assert_eq!(word, wide.round(ty), "{digits:x?} at {place} as {ty:?}");
+            clear += 1;
+        }
+    }
+    assert!(2 * clear > cases, "{clear}");
 }
