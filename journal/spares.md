@@ -55,3 +55,5 @@ bench/testbed 8 200 bench/takeover.py kill:5 kill:2 kill:0 kill:1+4 silence:5 si
 | rank 0's | 11.11 | 17 |
 | rank 0's and another | 11.19 | 17 |
 | an owner and its partner are paused for 60 s | no takeover, nothing lost | |
+
+After that pause the next commit came 14.6 to 14.7 s after the hosts woke, in three runs. The polls were suspected, but two runs without spares took 14.6 and 15.0 s. The cause was not found.

@@ -133,14 +133,15 @@ def test_the_batch_script_survives_a_lost_node():
     bench = "coscatter bench storm --writes 5e4 --steps 60 --patience 300s --json"
     # The node's daemon and ranks die, and then Slurm hears that it is down.
     strike = f"""
-        SPARES=1 sbatch --wait --nodes=4 --output=lost.out {SLURM}/job.sbatch 2 {bench} --record lost.jsonl &
-        until grep -qs '"kind":"step"' lost.jsonl; do kill -0 $! || exit; sleep 0.01; done
+        SPARES=1 sbatch --nodes=4 --output=lost.out {SLURM}/job.sbatch 2 {bench} --record lost.jsonl
+        until grep -qs '"kind":"step"' lost.jsonl; do squeue --noheader | grep -q . || exit; sleep 0.01; done
         kill -KILL $(ip netns pids node2)
         scontrol update nodename=node2 state=down reason=test
-        wait"""
+        while squeue --noheader --states=running | grep -q .; do sleep 0.1; done"""
     on_slurm("bash", "-c", strike, nodes=4)
     calm = run("coscatter", "run", "-n", 6, "--no-labels", "--", *bench.split())
     last_digest = lambda text: re.findall(r'"kind":"step".*"digest":"(\w+)"', text)[-1]
+    assert '"correct":true' in open("lost.jsonl").read()
     assert "taking over ranks 2, 3" in open("lost.out").read()
     assert last_digest(open("lost.jsonl").read()) == last_digest(calm)
 

@@ -157,6 +157,11 @@ impl Results {
         self.durability_check.has_loss(self.holders.as_ref()?)
     }
 
+    /// Whether a block is on this rank's disk, or is known to be on none, so that no wait would bring it back.
+    pub fn is_settled(&self, id: BlockId) -> bool {
+        self.block_store.sealed.contains(&id) || self.repair.is_lost(id) || self.checkpoints.has_lost(id)
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.holders.is_some() && self.repair.is_done()
     }

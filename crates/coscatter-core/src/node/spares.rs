@@ -1,7 +1,7 @@
 //! What a rank does for a spare machine: it answers offers, and says which blocks it holds.
 
 use super::Node;
-use coscatter_base::{BlockId, Malformed, Rank, Time};
+use coscatter_base::{Malformed, Rank, Time};
 use coscatter_control::{Offer, Reply};
 use std::net::SocketAddr;
 
@@ -20,10 +20,6 @@ impl Node {
     }
 
     pub(super) fn vacancy_message(&mut self, from: Rank, body: &[u8]) -> Result<(), Malformed> {
-        // No wait brings back a block that is lost already.
-        let is_settled = |id: BlockId| {
-            self.results.block_store.stored().any(|it| it == id) || self.results.lost_blocks().contains(&id)
-        };
-        self.control.vacancy_message(&mut self.mail, (from, body), is_settled)
+        self.control.vacancy_message(&mut self.mail, (from, body), |id| self.results.is_settled(id))
     }
 }

@@ -41,6 +41,10 @@ impl Checkpoints {
         })
     }
 
+    pub fn has_lost(&self, id: BlockId) -> bool {
+        self.repair.lost.contains(&id)
+    }
+
     pub fn has_lost_any(&self) -> bool {
         !self.repair.lost.is_empty()
     }
