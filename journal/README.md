@@ -143,6 +143,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [second-look-stores-and-bindings](second-look-stores-and-bindings.md) | Do upgrades, state files, launchers and the bindings hold when somebody else tries to break them? |
 | [second-look-worlds](second-look-worlds.md) | Can somebody else still get two cases summed, or a store lost? |
+| [export](export.md) | How is a result put together from stores alone, and which round may be trusted? |
 | [spares](spares.md) | Who decides that a spare takes over a host, and how is no block given up for it? |
 | [which-world-resumes](which-world-resumes.md) | Which world of a later launch gets a crashed one's results in the default store? |
 | [second-look-recovery](second-look-recovery.md) | Do the rules for disputes and restores hold when somebody else tries to break them? |

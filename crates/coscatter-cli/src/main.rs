@@ -1,6 +1,7 @@
 //! The `coscatter` command. It stands on the library's public API alone.
 
 mod bench;
+mod export;
 mod key;
 mod processes;
 mod report;
@@ -34,6 +35,8 @@ enum Command {
     Report(report::Args),
     /// Write a new key to a file, for a job on several machines
     Key(key::Args),
+    /// Write a committed result for numpy.load, from the stores of a job that is not running
+    Export(export::Args),
     /// Work on the stores of a job that is not running
     #[command(subcommand)]
     Store(store::Command),
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::show(&args),
         Command::Report(args) => report::write(&args),
         Command::Key(args) => key::write(&args),
+        Command::Export(args) => export::write(&args),
         Command::Store(command) => store::run(&command),
         Command::Supervise(args) => run::supervise(&args),
     };

@@ -77,4 +77,4 @@ pub use os::signals::OneCall;
 pub use os::threads::thread_local_bytes;
 #[doc(hidden)]
 pub use progress::requests::while_wanted;
-pub use store::{Restored, restore_stores};
+pub use store::{Export, Restored, restore_stores};

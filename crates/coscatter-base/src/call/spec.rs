@@ -119,6 +119,11 @@ impl Spec {
         Spec::new(layout, Op::Sum, ty, tag, 0)
     }
 
+    /// What the log has for the layout of a complex sum, so that it differs from a real one of twice the components.
+    pub fn complex_digest(layout_digest: u64) -> u64 {
+        !layout_digest
+    }
+
     /// What `layout` has for a sum of format 4 that may be complex. That release stored it like a real one of twice the
     /// components, and opened it as either.
     pub fn unmarked_digest(layout_digest: u64) -> u64 {

@@ -89,11 +89,6 @@ impl<T: Element> Options<T> {
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
         let fill = self.fill.map_or_else(|| identity(op, T::TYPE), T::to_raw);
         let spec = Spec { is_unstored: !self.is_stored, ..Spec::new(layout, op, T::TYPE, self.tag, fill) };
-        if self.is_complex { Spec { layout: complex_digest(layout), ..spec } } else { spec }
+        if self.is_complex { Spec { layout: Spec::complex_digest(layout.digest()), ..spec } } else { spec }
     }
-}
-
-/// What the log has for the layout of a complex sum, so that it differs from a real one of twice the components.
-pub(crate) fn complex_digest(flat: &Layout) -> u64 {
-    !flat.digest()
 }

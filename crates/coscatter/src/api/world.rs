@@ -2,7 +2,7 @@
 
 use crate::api::input::{self, Index};
 use crate::api::item::Item;
-use crate::api::options::{Options, complex_digest};
+use crate::api::options::Options;
 use crate::api::pattern::Pattern;
 use crate::api::scattered::{Commit, Scattered};
 use crate::bootstrap::config::Config;
@@ -363,7 +363,7 @@ impl World {
         spare::make_room();
         let (requests, layout) = (&self.engine.requests, &item.flat_layout(layout));
         let fits = |digest| {
-            digest == complex_digest(layout)
+            digest == Spec::complex_digest(layout.digest())
                 || digest == Spec::unmarked_digest(layout.digest())
                 || (digest == layout.digest() && !matches!(item, Item::Complex(_)))
         };

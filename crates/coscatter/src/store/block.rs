@@ -176,6 +176,18 @@ pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::R
     Ok((title.id(), index))
 }
 
+/// The records of the block `id`, each verified as it is read.
+pub(super) fn records<R: Read>(
+    mut input: R,
+    id: BlockId,
+) -> io::Result<impl Iterator<Item = io::Result<Bytes>>> {
+    let (title, release) = read_title_of(&mut input, id)?;
+    Ok((0..).map_while(move |number| {
+        let record = read_record(&mut input, &title, number).transpose()?;
+        Some(record.and_then(|record| upgraded(release, number, record)))
+    }))
+}
+
 /// Which block a file is for. It may not be whole.
 pub(super) fn peek(mut input: impl Read) -> Option<BlockId> {
     let (title, release) = read_title(&mut input).ok()?;
@@ -200,8 +212,7 @@ pub(super) fn decode_batch(
     first: u64,
     batch_bytes: usize,
 ) -> io::Result<Batch> {
-    let (title, release) =
-        Some(read_title(&mut input)?).filter(|(title, _)| title.id() == id).ok_or_else(damaged)?;
+    let (title, release) = read_title_of(&mut input, id)?;
     let next = index.starts.partition_point(|&(number, _)| number <= first);
     let ((mut number, offset), total) = (index.starts[next - 1], index.records);
     input.seek(SeekFrom::Start(offset))?;
@@ -237,6 +248,10 @@ fn read_title(input: &mut impl Read) -> io::Result<(Title, Option<Release>)> {
     let (release, begun) = BLOCK_FORMAT.split(&start);
     Read::chain(begun, input).read_exact(&mut title.0).map_err(cut_short)?;
     Ok((title, release))
+}
+
+fn read_title_of(input: &mut impl Read, id: BlockId) -> io::Result<(Title, Option<Release>)> {
+    Some(read_title(input)?).filter(|(title, _)| title.id() == id).ok_or_else(damaged)
 }
 
 /// An intact label that can't be upgraded is no damage, so its file is never given up.

@@ -9,6 +9,7 @@ mod backlog;
 mod beside;
 mod block;
 mod entries;
+mod export;
 mod files;
 mod folder;
 mod foreign;
@@ -29,6 +30,7 @@ mod state;
 mod tests;
 mod upgrade;
 
+pub use export::Export;
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
 pub use restore::{Restored, restore_stores};

@@ -83,7 +83,7 @@ pub fn restore_stores(folders: &[impl AsRef<Path>], name: &str) -> Result<Vec<(P
     stores.into_iter().map(restore).collect()
 }
 
-fn is_store(path: &Path) -> bool {
+pub(super) fn is_store(path: &Path) -> bool {
     let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix("rank-"));
     name.is_some_and(|rank| rank.parse::<u32>().is_ok()) && path.is_dir()
 }

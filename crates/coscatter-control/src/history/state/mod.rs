@@ -88,8 +88,15 @@ impl Memory {
         self.epoch.as_ref().is_some_and(|ours| ours.descends_from(theirs.id)) && has_all()
     }
 
+    /// The last commit that it has heard for good. Stores before format 5 did not record that as `given`.
+    pub fn last_known_commit(&self) -> Option<CommitId> {
+        let has_begun =
+            self.tail.position != (0, 0) || self.heard.decided() > self.tail.commit_state.decided();
+        self.given.or(CommitId::last_in(&self.heard, self.epoch.as_ref()?.history).filter(|_| has_begun))
+    }
+
     /// Whether `commit` is among those that it knows to be decided.
-    fn has(&self, commit: CommitId) -> bool {
+    pub fn has(&self, commit: CommitId) -> bool {
         let Some(epoch) = &self.epoch else { return false };
         match self.heard.outcome(commit.round) {
             Some(Outcome::Committed(Record { epoch, .. }) | Outcome::Gathered(epoch)) => {

@@ -1,0 +1,133 @@
+"""`coscatter export` against `read`, on the stores of a job that has not closed, and of earlier releases."""
+
+import re
+import shutil
+import struct
+import sys
+
+import numpy as np
+import pytest
+from tools import PROGRAMS, ROOT, launch, run
+
+RELEASES = ROOT / "crates/coscatter/tests/stores/crashed"
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("exported")
+    program = "env", "COSCATTER_KEEP=32", sys.executable, PROGRAMS / "exported.py", folder
+    launch(4, *program, options=("--store", folder / "store"))
+    return folder
+
+
+def export(stores, tag, file, *options, succeeds=True):
+    stores = (f"--store={it}" for it in stores)
+    return run("coscatter", "export", *stores, f"--tag={tag}", file, *options, succeeds=succeeds)
+
+
+def is_same(first, second):
+    first, second = np.load(first), np.load(second)
+    return (first.dtype, first.shape, first.tobytes()) == (second.dtype, second.shape, second.tobytes())
+
+
+def contents(folder):
+    return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
+def copies(store, round, owner):
+    """A block's file has its round, epoch and owner after a header of 16 bytes."""
+
+    def title(file):
+        return struct.unpack_from("<QQI", file.read_bytes(), 16)[::2]
+
+    return sorted(it for it in store.glob("*/block-*") if title(it) == (round, owner))
+
+
+def test_every_type_and_layout_loads_as_it_was_read_and_no_store_changes(job, tmp_path):
+    before = contents(job / "store")
+    for tag in range(29):
+        export([job / "store"], tag, tmp_path / "out.npy")
+        assert is_same(tmp_path / "out.npy", job / f"{tag}.npy"), tag
+    assert contents(job / "store") == before
+
+
+def test_any_three_of_four_stores_do_and_what_one_lacks_is_named(job, tmp_path):
+    stores, out = sorted((job / "store").glob("rank-*")), tmp_path / "out.npy"
+    held = {
+        owner for owner in range(4) if any(it.parent == stores[0] for it in copies(job / "store", 2, owner))
+    }
+    said = export(stores[:1], 0, out, succeeds=False)
+    assert "no intact block of ranks {}, {},".format(*sorted({0, 1, 2, 3} - held)) in said
+    assert "no commit with the tag 99" in export(stores, 99, out, succeeds=False)
+    assert "no rank's store" in export([tmp_path], 0, out, succeeds=False)
+    assert not list(tmp_path.iterdir())
+    for lost in stores:
+        export(set(stores) - {lost}, 2, out)
+        assert is_same(out, job / "2.npy")
+
+
+def test_a_damaged_block_comes_from_its_copy_and_without_one_nothing_is_written(job, tmp_path):
+    store, out = shutil.copytree(job / "store", tmp_path / "store"), tmp_path / "out.npy"
+    for file, has_copy in zip(copies(store, 28, 2), [True, False], strict=True):
+        data = bytearray(file.read_bytes())
+        data[len(data) // 2] ^= 1
+        file.write_bytes(data)
+        said = export([store], 26, out, succeeds=has_copy)
+        assert is_same(out, job / "26.npy")
+    assert "no intact block of rank 2," in said
+    assert sorted(tmp_path.iterdir()) == [out, store]
+
+
+def test_blocks_count_only_if_a_state_of_the_same_run_has_heard_them_commit(tmp_path):
+    def commit(store, value):
+        program = f"""if True:
+            import coscatter
+            world = coscatter.join()
+            world.scatter(coscatter.Layout.blocks(2, 2), "max", [0, 1], [{value}, {value}], tag=5)
+            world.close()"""
+        launch(2, "env", "COSCATTER_JOB=river", sys.executable, "-c", program, options=("--store", store))
+
+    store, other, out = tmp_path / "store", tmp_path / "other", tmp_path / "out.npy"
+    commit(store, 1)
+    states = {it: it.read_bytes() for it in store.glob("*/state*")}
+    commit(store, 2)
+    for rank, value in enumerate([2, 1]):
+        for file in store.glob(f"rank-{rank}/state*"):
+            file.write_bytes(states.get(file, b""))
+        export([store], 5, out)
+        assert list(np.load(out)) == [value] * 2
+    commit(other, 3)
+    assert "different runs" in export([store, other], 5, out, succeeds=False)
+
+
+def test_an_array_is_exported_in_far_less_memory_than_its_block(tmp_path):
+    program = """if True:
+        import coscatter, numpy
+        cells = numpy.arange(0, 24_000_000, 3)
+        coscatter.join().scatter(coscatter.Layout.blocks(24_000_000, 1), "sum", cells, cells)"""
+    launch(1, sys.executable, "-c", program, options=("--store", tmp_path / "store"))
+    command = f"coscatter export --store {tmp_path}/store --tag 0 {tmp_path}/out.npy"
+    run("sh", "-c", f"ulimit -d 32000 && exec {command}")
+    assert np.array_equal(np.load(tmp_path / "out.npy", mmap_mode="r")[::3], np.arange(0, 24_000_000, 3))
+
+
+@pytest.mark.parametrize("store", sorted(RELEASES.glob("*/answers")), ids=lambda it: it.parent.name)
+def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
+    answers = {tag: eval(values) for tag, values in re.findall(r"tag (\d), from \d: (.*)", store.read_text())}
+    release = store.parent.name
+    store, out = shutil.copytree(store.parent, tmp_path / "store"), tmp_path / "out.npy"
+    boxes = ["--box=0:4,0:30", "--box=4:7,0:30", "--box=7:10,0:30"]
+    if not release.startswith("state-5"):
+        # Their last commit is only in the logs, and an older one of its tag must not pass for it.
+        assert "may have committed" in export([store], max(answers), out, succeeds=False)
+        del answers[max(answers)]
+    for tag, values in answers.items():
+        for cut in [["--shape=10,30", "--parts=3,1"], ["--shape=10,30", *boxes]] if tag == "4" else [[]]:
+            export([store], tag, out, *cut)
+            dtype = {"2": "f4", "3": "i8", "4": "u4"}.get(tag, "f8")
+            exported = np.load(out).T if tag == "4" else np.load(out)  # It was read column by column.
+            assert exported.tobytes() == np.array(values, dtype).tobytes(), tag
+    if "4" in answers:
+        assert "give its --shape" in export([store], 4, out, succeeds=False)
+        assert "another layout" in export([store], 4, out, "--shape=10,30", "--parts=1,3", succeeds=False)
+    assert len(answers) >= 2

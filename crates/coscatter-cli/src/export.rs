@@ -1,0 +1,66 @@
+//! `coscatter export`: a committed result becomes a file, whole or not at all.
+
+use anyhow::{Context, Result, ensure};
+use coscatter::{Export, Layout, Order};
+use std::fs::Permissions;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, PathBuf};
+use std::process::ExitCode;
+
+const UPGRADED: &str = "A grid that an earlier release has stored";
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("cut").args(["parts", "boxes"]).requires("shape"))]
+pub struct Args {
+    /// What the job was given as its store, or one rank's folder `rank-R` in that. Repeat it for each machine's
+    #[arg(long = "store", required = true, value_name = "FOLDER")]
+    stores: Vec<PathBuf>,
+    /// The scatter's tag. If several kept ones have it, the newest is taken
+    #[arg(long)]
+    tag: u64,
+    /// The file to write, for `numpy.load`. One that exists is replaced
+    file: PathBuf,
+
+    /// The number of cells along each axis
+    #[arg(long, value_delimiter = ',', requires = "cut", value_name = "CELLS,...", help_heading = UPGRADED)]
+    shape: Vec<u64>,
+    /// Into how many parts each axis was cut evenly
+    #[arg(long, value_delimiter = ',', value_name = "COUNT,...", help_heading = UPGRADED)]
+    parts: Vec<usize>,
+    /// Or one rank's box, from 0 and without its ends. Repeat it for each rank, in order
+    #[arg(long = "box", value_parser = parse_box, value_name = "START:END,...", help_heading = UPGRADED)]
+    boxes: Vec<Box<[Range<u64>]>>,
+}
+
+fn parse_box(text: &str) -> Result<Box<[Range<u64>]>> {
+    let range = |axis: &str| {
+        let (start, end) = axis.split_once(':').context("a box is like 0:4,10:20")?;
+        Ok(start.parse()?..end.parse()?)
+    };
+    text.split(',').map(range).collect()
+}
+
+pub fn write(args: &Args) -> Result<ExitCode> {
+    let layout = (!args.shape.is_empty()).then(|| match args.boxes.is_empty() {
+        true => Layout::even_grid(&args.shape, &args.parts, Order::C),
+        false => Layout::grid(&args.shape, &args.boxes, Order::C),
+    });
+    let export = Export::find(&args.stores, args.tag, layout.transpose()?.as_ref())?;
+    let (name, target) =
+        (args.file.display(), args.file.canonicalize().or_else(|_| path::absolute(&args.file))?);
+    ensure!(target.is_file() || !target.exists(), "cannot write {name}: it is no plain file");
+    let folder = target.parent().unwrap_or(&target);
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".coscatter-export-").permissions(Permissions::from_mode(0o666));
+    let file =
+        builder.tempfile_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
+    export.write_npy(file.as_file())?;
+    file.as_file()
+        .sync_all()
+        .and_then(|()| Ok(file.persist(&target)?))
+        .with_context(|| format!("cannot write {name}"))?;
+    writeln!(std::io::stdout(), "wrote round {} to {name}", export.round())?;
+    Ok(ExitCode::SUCCESS)
+}
