@@ -36,6 +36,13 @@ if the old host has come back and its partner has been given away meanwhile, and
 
 `drain` needs only another reason for a vacancy, in `Vacancies::find` and the voters' `misses`. `--absorb` needs `find` to split a host by each offer's room, and a ring that is ordered by a rank's first host.
 
+## Checks
+
+The simulator passed 600 seeds of `--fault-mix spares`, and the chaos test all 31 partitions of 6 hosts with spares on both sides. Both catch `hasty-grant`.
+
+With `--checkpoints`, seed 65 of 150 waited for ever. A host crashed for good 0.25 s after the takeover of the host whose copies it kept, while that spare was still
+fetching the checkpoint. Waiting is the rule there, and the scenario was wrong to expect a takeover from the topology alone. It now looks at the disks too.
+
 ## Times
 
 From a busy machine and a debug build: 6 hosts of 2 ranks and 2 spares, 200 Mbit/s, 5e5 writes a rank, one seed, a timeout of 10 s, one run each.

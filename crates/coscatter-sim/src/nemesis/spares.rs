@@ -8,8 +8,8 @@ use crate::disk::Disk;
 use crate::job::Job;
 use crate::net::{Cut, Machine};
 use anyhow::{Result, ensure};
-use coscatter_base::{Host, Rank, Round, Time, Topology};
-use coscatter_control::{Offer, Vacancy, Verdict};
+use coscatter_base::{BlockId, Host, Rank, Round, Time, Topology};
+use coscatter_control::{Offer, Verdict};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -75,7 +75,9 @@ impl Nemesis {
         let has_copies = !topology.ranks().any(|it| is_lost(it) && topology.partner(it).is_none_or(is_lost));
         let has_log =
             2 * topology.voters().into_iter().filter(|&it| is_lost(it)).count() < topology.voters().len();
-        let is_for_good = has_copies && has_log && !is_cut && job.agenda.rng.bool();
+        // The last spare may still be fetching a checkpoint, and then these hosts must be waited for.
+        let is_for_good =
+            has_copies && has_log && !is_cut && job.agenda.rng.bool() && unheld(job, is_lost).is_none();
         let mut outages = Vec::new();
         let heals = now + job.agenda.rng.up_to(4 * timeout + ms(10_000));
         for (at, &host) in hosts.iter().enumerate() {
@@ -193,7 +195,11 @@ impl Episode {
                     let disk = Disk::empty(&mut job.agenda.rng);
                     spare.started.push(start(job, (rank, spare.machine), disk, &self.voters.1));
                 }
-                expect_holders(job, &vacancy)?;
+                let unheld = unheld(job, |_| false);
+                ensure!(
+                    unheld.is_none(),
+                    "promise 28: the takeover of {vacancy:?} leaves no holder of {unheld:?}"
+                );
             }
             if *spare.offer.taken.get_or_insert(vacancy.clone()) == vacancy {
                 spare.until = now + left;
@@ -210,18 +216,12 @@ fn start(job: &mut Job, (rank, machine): (Rank, usize), disk: Disk, voters: &[So
     pid
 }
 
-/// Each block must still be on the disk of a process that nobody is to replace.
-fn expect_holders(job: &Job, vacancy: &Vacancy) -> Result<()> {
-    let latest = job.processes.iter().map(|it| &it.caller.commit_state).max_by_key(|it| it.decided());
-    for owner in (0..job.scenario.size() as u32).map(Rank) {
-        for id in latest.iter().flat_map(|it| it.blocks_of(owner)) {
-            let is_held = job
-                .judge
-                .witnesses
-                .iter()
-                .any(|it| job.processes[it.pid].disk.image.sealed.contains_key(&id));
-            ensure!(is_held, "promise 28: the takeover of {:?} leaves no holder of {id:?}", vacancy.ranks);
-        }
-    }
-    Ok(())
+/// A kept block that is on the disk of no rank's newest process, but for the ranks that are lost.
+fn unheld(job: &Job, is_lost: impl Fn(Rank) -> bool) -> Option<BlockId> {
+    let latest = job.processes.iter().map(|it| &it.caller.commit_state).max_by_key(|it| it.decided())?;
+    let ranks = || (0..job.scenario.size() as u32).map(Rank);
+    let holds = |rank, id: &BlockId| {
+        !is_lost(rank) && job.processes[job.newest(rank)].disk.image.sealed.contains_key(id)
+    };
+    ranks().flat_map(|owner| latest.blocks_of(owner)).find(|id| !ranks().any(|rank| holds(rank, id)))
 }
