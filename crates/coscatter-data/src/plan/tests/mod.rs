@@ -5,14 +5,14 @@ mod jobs;
 mod level;
 mod routing;
 mod sampling;
-mod tidewater;
+pub mod tidewater;
 mod timing;
 mod weights;
 
 use coscatter_base::{HotRange, Rank, mix};
 
 /// SplitMix64.
-struct Rng(u64);
+pub struct Rng(u64);
 
 impl Rng {
     fn next(&mut self) -> u64 {
@@ -32,12 +32,6 @@ impl Rng {
     fn any_size(&mut self, bits: u64) -> u64 {
         self.next() >> (63 - self.below(bits))
     }
-}
-
-/// The plan for Tidewater's bad step on so many hosts, and where its shore lies.
-pub fn tidewater_plan(hosts: usize) -> (super::Plan, std::ops::Range<u64>) {
-    let step = tidewater::Tidewater::new(hosts, 1);
-    (step.job.plan(coscatter_base::Policy::Adaptive, &step.summary), step.shore)
 }
 
 /// The plan that has `merger` merge these cells of one block.

@@ -202,7 +202,8 @@ fn a_few_blocks_with_moves_leave_the_others_their_buckets() {
     let moves = cuts.map(|(start, end, merger)| HotRange { start, end, merger: Rank(merger) });
     let routes = check(&Plan::listing(&moves), &layout, AMPLE, &mut rng);
     assert!((0..64).flat_map(|owner| routes.moved_from(Rank(owner))).eq(moves));
-    check(&super::tidewater_plan(256).0, &Layout::blocks(2_000_000_000, 2048), AMPLE, &mut rng);
+    let step = super::tidewater::Tidewater::new(256, 1);
+    check(&step.job.plan(Policy::Adaptive, &step.summary), &step.job.layout, AMPLE, &mut rng);
 }
 
 #[test]

@@ -9,7 +9,9 @@ use crate::plan::{Plan, Sample, Summary};
 use coscatter_base::{Host, Policy, Rank, Topology, codec};
 use std::ops::Range;
 
-const CELLS: u64 = 2_000_000_000;
+/// A job of several times the ranks has as many times the cells, the shore's too.
+pub const RANKS: usize = 2048;
+pub const CELLS: u64 = 2_000_000_000;
 /// A rank's writes to one cell of the shore, and to any other.
 const HOT_WRITES: f64 = 6.0;
 const COLD_WRITES: f64 = 28e6 / CELLS as f64;
@@ -33,21 +35,22 @@ pub fn poisson(rng: &mut Rng, mean: f64) -> u16 {
     count
 }
 
-fn sample_of_host(rng: &mut Rng, ranks: u16, shore: &Range<u64>) -> Sample {
+fn sample_of_host(rng: &mut Rng, ranks: u16, shore: &Range<u64>, growth: u64) -> Sample {
+    let [hot_writes, cold_writes] = [HOT_WRITES, COLD_WRITES].map(|writes| writes / growth as f64);
     let (mut cells, mut cell) = (Vec::new(), 0);
     let salt = rng.next();
     // Cells are kept at random, so the gaps between the kept ones are geometric.
     let level = (LEVEL..).find(|&level| {
-        let written = -(-COLD_WRITES * f64::from(ranks)).exp_m1() * (CELLS >> level) as f64;
+        let written = -(-cold_writes * f64::from(ranks)).exp_m1() * ((CELLS * growth) >> level) as f64;
         written < Sample::room_of_host(level) as f64
     });
     let level = level.unwrap();
-    while cell < CELLS {
+    while cell < CELLS * growth {
         cell += 1 + (-(1.0 - rng.unit()).ln() * f64::from(1 << level)) as u64;
         if shore.contains(&cell) && cell % 6 == 0 {
-            let handed = (0..ranks).map(|_| poisson(rng, HOT_WRITES).min(3)).sum();
-            cells.push((cell, Tally { writers: ranks, handed }));
-        } else if let writes @ 1.. = poisson(rng, COLD_WRITES * f64::from(ranks)) {
+            let handed: u16 = (0..ranks).map(|_| poisson(rng, hot_writes).min(3)).sum();
+            cells.extend((handed > 0).then_some((cell, Tally { writers: ranks.min(handed), handed })));
+        } else if let writes @ 1.. = poisson(rng, cold_writes * f64::from(ranks)) {
             cells.push((cell, Tally { writers: writes, handed: writes }));
         }
     }
@@ -62,12 +65,14 @@ impl Tidewater {
     }
 
     pub fn on(topology: Topology, seed: u64) -> Tidewater {
-        let (hosts, job) = (topology.hosts(), Job::on(topology, 40_000_000));
+        let growth = topology.size().div_ceil(RANKS) as u64;
+        let (hosts, job) = (topology.hosts(), Job::on(topology, 40_000_000 * growth));
         let mut rng = Rng(seed);
-        let start = rng.below(1_988_000_000);
-        let shore = start..start + 12_000_000;
+        let start = rng.below(1_988_000_000 * growth);
+        let shore = start..start + 12_000_000 * growth;
         let ranks = |host| job.topology.members(Host(host as u32)).len() as u16;
-        let samples: Vec<_> = (0..hosts).map(|host| sample_of_host(&mut rng, ranks(host), &shore)).collect();
+        let samples: Vec<_> =
+            (0..hosts).map(|host| sample_of_host(&mut rng, ranks(host), &shore, growth)).collect();
         Tidewater { summary: job.summarise(&samples, seed, true).0, job, shore }
     }
 
@@ -81,7 +86,9 @@ impl Tidewater {
         let Job { topology, layout, .. } = &self.job;
         let (mut counts, others) = (Counts::none(topology), topology.hosts() as f64 - 1.0);
         let ranks = topology.size() as f64 / topology.hosts() as f64;
-        let writes = COLD_WRITES * ranks;
+        let [hot_writes, cold_writes] =
+            [HOT_WRITES, COLD_WRITES].map(|it| it / (layout.cells() / CELLS) as f64);
+        let writes = cold_writes * ranks;
         let written = -(-writes).exp_m1();
         let remainders = COLD_REMAINDERS * (written - writes * (-writes).exp());
         // By merger: its hot cells, and its others.
@@ -109,7 +116,7 @@ impl Tidewater {
         }
         for (merger, (hot, cold)) in topology.ranks().zip(cells) {
             // The merger's own host is not merged first. Each rank combines the tile only if that pays.
-            let (raw, distinct) = (hot * HOT_WRITES + cold * COLD_WRITES, hot + cold * COLD_WRITES);
+            let (raw, distinct) = (hot * hot_writes + cold * cold_writes, hot + cold * cold_writes);
             let own = ranks * if raw > 3.0 * distinct { distinct + hot } else { raw };
             counts.ranks[merger.index()] = own + others * (2.0 * hot + cold * (written + remainders));
             counts.links[topology.host(merger).index()] +=
