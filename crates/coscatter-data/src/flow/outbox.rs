@@ -222,7 +222,8 @@ impl Outbox {
 
     /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
-        self.flush_but(None);
+        // A slow link that has enough to go on with will ask for more, and the connection's turn then goes on.
+        self.flush_but(self.filling.filter(|_| !self.link.is_fast && self.pace() == Pace::Wait));
     }
 
     fn flush_but(&mut self, filling: Option<Rank>) {
