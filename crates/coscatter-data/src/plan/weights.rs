@@ -138,7 +138,7 @@ impl Balancer {
         let next = |(host, delay, before): (Host, f64, f64)| {
             let weight = self.weights.of(host);
             let unspared_delay = if weight < 1.0 { delay + (1.0 - weight) / GAIN } else { delay.min(before) };
-            let is_still_late = weight < 1.0 && delay > TOLERATED_DELAY + noise;
+            let is_still_late = weight < 1.0 && delay > TOLERATED_DELAY;
             let is_slow = is_still_late || (delay > early && unspared_delay > TOLERATED_DELAY + luck);
             // An error counts as far as the round before had it too: a hot spot moves on, and a slow host stays.
             // Only the way back to 1 needs no second witness.
