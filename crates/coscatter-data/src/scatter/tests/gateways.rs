@@ -26,8 +26,12 @@ fn bulk_takes_one_connection_for_each_pair_of_hosts_and_one_message_for_each_lap
     let laps = (0..context.sweeps()).filter(|&sweep| context.lap(sweep).start == sweep).count();
     assert!(4 * laps <= context.sweeps() as usize, "{laps} laps");
     assert_eq!(running.pairs.len(), 34 * 33);
-    assert!(running.messages_of_entries <= 34 * 33 * laps * 21 / 20, "{}", running.messages_of_entries);
-    running.finish();
+    // A pass may end within a lap.
+    let (messages, passes) = (running.messages_of_entries, running.finish().0[0].passes as usize);
+    assert!(
+        messages <= 34 * 33 * (laps + passes - 1),
+        "{messages} messages in {laps} laps and {passes} passes"
+    );
 }
 
 #[test]
