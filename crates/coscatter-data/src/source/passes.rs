@@ -360,7 +360,10 @@ impl Passes {
         let spans = match self.radix.is_coarse() {
             false => self.radix.take(pool, tiling.positions(&pass.window).start),
             true if pool.lent_extents() > self.most_spans => return None,
-            true => self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans),
+            true => match self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans) {
+                Some(spans) => spans,
+                None => return Some(Staged { spans: Vec::new(), until: self.until }),
+            },
         };
         // A changed input can make a streaming pass find more than there is, before its checksum shows that.
         self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());

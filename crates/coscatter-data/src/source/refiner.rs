@@ -13,6 +13,8 @@ use std::ops::Range;
 
 #[derive(Default)]
 pub(super) struct Refiner {
+    /// The lot that is being made.
+    spans: Vec<Span>,
     pages: Vec<Span>,
     /// Positions and words.
     writes: Vec<(u64, u64)>,
@@ -23,19 +25,25 @@ pub(super) struct Refiner {
 
 impl Refiner {
     /// Makes about `most` spans at most, in the order of their tiles, from the first partitions that have pages.
+    /// None if that takes another quantum.
     pub fn take(
         &mut self,
         tiling: &Tiling,
         (radix, pool): (&mut Radix, &mut Pool),
         most: usize,
-    ) -> Vec<Span> {
-        let (mut spans, mut effort) = (Vec::<Span>::new(), 0);
+    ) -> Option<Vec<Span>> {
+        let (mut spans, mut effort) = (std::mem::take(&mut self.spans), 0);
         while let Some((positions, writes)) = radix.first_filled() {
             // A host merges its ranks' entries only in sweeps that they have handed over whole.
             let ends_sweep = |last: &Span| tiling.sweep(last.position) < tiling.sweep(positions.start);
             let is_long = 2 * spans.len() >= most && spans.last().is_some_and(ends_sweep);
-            if is_long || spans.len() + writes.min(most) > most || effort >= QUANTUM {
+            let (writes, tiles) = (writes.min(most), (positions.end - positions.start) >> tiling.shift());
+            let more = writes.min((tiles as usize).saturating_add(writes / pool.page_entries() as usize + 2));
+            if is_long || spans.len() + more > most {
                 break;
+            } else if effort >= QUANTUM {
+                self.spans = spans;
+                return None;
             }
             self.pages.clear();
             radix.take_first(pool, most, &mut self.pages);
@@ -61,7 +69,7 @@ impl Refiner {
         }
         // A crowded partition was sorted a part at a time.
         spans.sort_by_key(|span| span.position);
-        spans
+        Some(spans)
     }
 
     /// A counting sort by tile. Where tiles outnumber the writes, several share a bin, which is then sorted by comparing.
