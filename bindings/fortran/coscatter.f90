@@ -56,7 +56,7 @@
 !> values(i1:i2, j1:j2 [, k1:k2]) at this rank's box, or values(1:k, i1:i2, ...) if there are components.
 !> A block for a gather or for coscatter_merge_into has that shape too, or is one row of its values.
 !>
-!> coscatter_base.f90 describes the other calls.
+!> coscatter_checkpoints.f90 and coscatter_base.f90 describe the other calls.
 module coscatter
   use, intrinsic :: iso_c_binding, only: c_int32_t
   use coscatter_base, only: coscatter_config, coscatter_world, coscatter_layout, coscatter_pending, &
@@ -68,6 +68,8 @@ module coscatter
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
+  use coscatter_checkpoints, only: coscatter_saved, coscatter_checkpoint, coscatter_last_checkpoint, coscatter_items_of, &
+                                   coscatter_restore
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free

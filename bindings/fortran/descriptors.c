@@ -71,6 +71,8 @@ static bool has_impossible_strides(const argument *it) {
     return false;
 }
 
+size_t coscatter_fortran_element_bytes(const CFI_cdesc_t *items) { return items->elem_len; }
+
 /* `native` is NULL for other compilers. */
 void coscatter_fortran_describe(const CFI_cdesc_t *items, const gfortran_descriptor *native, size_t item_bytes, int32_t type,
                                 argument *it) {

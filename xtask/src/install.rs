@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other. The Fortran compiler also gets the C file, which needs its own header.
-const FORTRAN_SOURCES: [&str; 13] = [
+const FORTRAN_SOURCES: [&str; 14] = [
     "descriptors.c",
     "coscatter_c.f90",
     "coscatter_base.f90",
@@ -15,6 +15,7 @@ const FORTRAN_SOURCES: [&str; 13] = [
     "coscatter_patterns.f90",
     "coscatter_arguments.F90",
     "coscatter_calls.f90",
+    "coscatter_checkpoints.f90",
     "coscatter_rounds.F90",
     "coscatter_bodies.F90",
     "coscatter_typed.F90",

@@ -51,36 +51,6 @@ typedef struct coscatter_world coscatter_world;
 // How a call ended: COSCATTER_OK, which is 0, or an error.
 typedef int32_t coscatter_status;
 
-// Why a round failed: one of COSCATTER_FAULT_*.
-typedef int32_t coscatter_fault;
-
-// An error, in a form that a program can act on.
-typedef struct coscatter_failure {
-    // The round that it concerns, or 0. For COSCATTER_CANCELLED, the round that failed.
-    uint64_t round;
-    // What the call returned.
-    coscatter_status status;
-    // For COSCATTER_FAILED and COSCATTER_CANCELLED, why.
-    coscatter_fault fault;
-    // The first rank to blame or waited for, or -1.
-    int32_t rank;
-} coscatter_failure;
-
-// The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
-// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then
-// of such items, but coscatter_memory_bound and the limit on components count each as two.
-typedef int32_t coscatter_type;
-
-// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
-typedef struct coscatter_array {
-    // The first item. It may be NULL if there are none.
-    const void *data;
-    // The number of items.
-    size_t count;
-    // Their type. Indices may have any of the integer types.
-    coscatter_type type;
-} coscatter_array;
-
 // What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
 typedef struct coscatter_options {
     // A name of the caller's for the round, such as its step and field. The same on all ranks.
@@ -101,6 +71,77 @@ typedef struct coscatter_options {
     // disk and expires nothing. coscatter_read refuses it, and no restart finds it. The same on all ranks.
     bool unstored;
 } coscatter_options;
+
+// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
+typedef int32_t coscatter_op;
+
+// The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
+// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then
+// of such items, but coscatter_memory_bound and the limit on components count each as two.
+typedef int32_t coscatter_type;
+
+// A committed round.
+typedef struct coscatter_commit {
+    // Its number. Rounds count from 1.
+    uint64_t round;
+    // The caller's tag.
+    uint64_t tag;
+    // The number of cells in its layout.
+    uint64_t cells;
+    // The number of values in a cell.
+    uint32_t components;
+    // Its operation.
+    coscatter_op op;
+    // The type of its values. A complex sum shows as one of floats, with twice the components.
+    coscatter_type type;
+} coscatter_commit;
+
+// A checkpoint that has committed. Its items count from 0, in the order of the ranks that gave them.
+typedef struct coscatter_saved {
+    // The round in which it was taken, or 0 if there is no checkpoint.
+    uint64_t round;
+    // The caller's tag.
+    uint64_t tag;
+    // How many items all ranks gave together.
+    uint64_t items;
+    // The first item that this rank gave.
+    uint64_t first;
+    // How many it gave.
+    size_t count;
+    // The size of one item.
+    size_t item_bytes;
+    // How many ranks took it.
+    int32_t ranks;
+    // How many scatters it names.
+    int32_t round_count;
+    // Those, in the caller's order. coscatter_open takes them until the next checkpoint.
+    struct coscatter_commit rounds[64];
+} coscatter_saved;
+
+// Why a round failed: one of COSCATTER_FAULT_*.
+typedef int32_t coscatter_fault;
+
+// An error, in a form that a program can act on.
+typedef struct coscatter_failure {
+    // The round that it concerns, or 0. For COSCATTER_CANCELLED, the round that failed.
+    uint64_t round;
+    // What the call returned.
+    coscatter_status status;
+    // For COSCATTER_FAILED and COSCATTER_CANCELLED, why.
+    coscatter_fault fault;
+    // The first rank to blame or waited for, or -1.
+    int32_t rank;
+} coscatter_failure;
+
+// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
+typedef struct coscatter_array {
+    // The first item. It may be NULL if there are none.
+    const void *data;
+    // The number of items.
+    size_t count;
+    // Their type. Indices may have any of the integer types.
+    coscatter_type type;
+} coscatter_array;
 
 // How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.
 typedef int32_t coscatter_order;
@@ -141,25 +182,6 @@ typedef struct coscatter_view {
     // How many values apart two neighbours are along each axis.
     int64_t strides[3];
 } coscatter_view;
-
-// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
-typedef int32_t coscatter_op;
-
-// A committed round.
-typedef struct coscatter_commit {
-    // Its number. Rounds count from 1.
-    uint64_t round;
-    // The caller's tag.
-    uint64_t tag;
-    // The number of cells in its layout.
-    uint64_t cells;
-    // The number of values in a cell.
-    uint32_t components;
-    // Its operation.
-    coscatter_op op;
-    // The type of its values. A complex sum shows as one of floats, with twice the components.
-    coscatter_type type;
-} coscatter_commit;
 
 // Gives every rank the `bytes` bytes at `mine` of each rank, in rank order, in `all`.
 // `bytes` is a multiple of 4. Returns 0 if it worked.
@@ -353,6 +375,40 @@ typedef struct coscatter_world_info {
 extern "C" {
 #endif // __cplusplus
 
+// Collective: commits this rank's `count` `items`, on its disk and its partner's, together with the scatters whose
+// numbers are in `rounds`. Each must be kept, or be named by the last checkpoint. They and the items last until the
+// next checkpoint has committed. Ranks may differ in `count`, and must agree on `item_bytes`, `rounds` and the tag.
+// Of `options`, only the tag and the deadline count. No other thread may change the items meanwhile.
+coscatter_status coscatter_checkpoint(const struct coscatter_world *world,
+                                      const uint64_t *rounds,
+                                      size_t round_count,
+                                      const void *items,
+                                      size_t count,
+                                      size_t item_bytes,
+                                      const struct coscatter_options *options);
+
+// Gives the last checkpoint. If there is none, all of `saved` is 0. Not collective.
+// After COSCATTER_FAULT_RESTARTED it is the same checkpoint on all ranks.
+coscatter_status coscatter_last_checkpoint(const struct coscatter_world *world,
+                                           struct coscatter_saved *saved);
+
+// Gives the `first` item that `rank` gave to the checkpoint of `round`, and their `count`. Not collective.
+coscatter_status coscatter_items_of(const struct coscatter_world *world,
+                                    uint64_t round,
+                                    int32_t rank,
+                                    uint64_t *first,
+                                    size_t *count);
+
+// Fills `items` with `count` items of the checkpoint of `round`, from `first` on, whichever ranks gave them.
+// `item_bytes` must be the checkpoint's. Not collective. It gives COSCATTER_EXPIRED once the next checkpoint has
+// committed. After an error `items` may hold anything.
+coscatter_status coscatter_restore(const struct coscatter_world *world,
+                                   uint64_t round,
+                                   uint64_t first,
+                                   void *items,
+                                   size_t count,
+                                   size_t item_bytes);
+
 // This thread's last error in words: what happened, where, and what to do.
 // Never NULL. The text is valid until this thread's next error.
 const char *coscatter_last_error(void);
@@ -412,7 +468,7 @@ coscatter_status coscatter_local_bounds(const struct coscatter_result *result,
 
 // Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 // coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-// For a gather or a close that went through, `commit->round` is 0: it commits no array.
+// For a gather, a checkpoint or a close that went through, `commit->round` is 0: it commits no array.
 coscatter_status coscatter_outcome(const struct coscatter_world *world,
                                    uint64_t round,
                                    double deadline_s,
@@ -429,7 +485,7 @@ coscatter_status coscatter_kept(const struct coscatter_world *world,
                                 size_t capacity,
                                 size_t *count);
 
-// Opens the result of a kept round, which had this layout and type. Not collective.
+// Opens the result of a round that is kept, or that the last checkpoint names. It had this layout and type. Not collective.
 coscatter_status coscatter_open(const struct coscatter_world *world,
                                 uint64_t round,
                                 const struct coscatter_layout *layout,

@@ -38,7 +38,7 @@ impl From<coscatter::Commit> for Commit {
 
 /// Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 /// coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-/// For a gather or a close that went through, `commit->round` is 0: it commits no array.
+/// For a gather, a checkpoint or a close that went through, `commit->round` is 0: it commits no array.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_outcome(
     world: Option<&WorldHandle>,
@@ -89,7 +89,7 @@ pub unsafe extern "C" fn coscatter_kept(
     })
 }
 
-/// Opens the result of a kept round, which had this layout and type. Not collective.
+/// Opens the result of a round that is kept, or that the last checkpoint names. It had this layout and type. Not collective.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_open(
     world: Option<&WorldHandle>,

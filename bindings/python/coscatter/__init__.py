@@ -27,7 +27,7 @@ from ._errors import (
     UsageError,
 )
 from ._located import located
-from ._native import Commit, Layout, Pattern, Pending, Scattered, World, join
+from ._native import Checkpoint, Commit, Layout, Pattern, Pending, Scattered, World, join
 
 # A free-threaded Python has turned the GIL on for `_native` by now, unless it was told not to.
 if not getattr(sys, "_is_gil_enabled", lambda: True)():
@@ -35,6 +35,7 @@ if not getattr(sys, "_is_gil_enabled", lambda: True)():
 
 __all__ = [
     "Cancelled",
+    "Checkpoint",
     "Commit",
     "ConfigError",
     "Error",

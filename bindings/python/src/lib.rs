@@ -4,6 +4,7 @@
 
 mod arrays;
 mod cells;
+mod checkpoint;
 mod convert;
 mod errors;
 mod gather;
@@ -30,6 +31,7 @@ static ALLOCATOR: coscatter::Allocator = coscatter::Allocator;
 mod _native {
     #[pymodule_export]
     use crate::{
+        checkpoint::Checkpoint,
         join::join,
         layout::Layout,
         pattern::Pattern,

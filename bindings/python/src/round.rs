@@ -45,9 +45,13 @@ impl Keywords<'_, '_> {
         let options = Options::new()
             .of_items(item)
             .stored(extract(self.stored, "stored")?.unwrap_or(true))
-            .tag(extract(self.tag, "tag")?.unwrap_or(0))
+            .tag(self.tag()?)
             .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
         Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))
+    }
+
+    pub fn tag(&self) -> PyResult<u64> {
+        Ok(extract(self.tag, "tag")?.unwrap_or(0))
     }
 
     /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.

@@ -1,5 +1,6 @@
 //! One rank's handle on its job.
 
+use crate::checkpoint::{self, Checkpoint};
 use crate::convert;
 use crate::errors::{add_cause, converted, raise, usage};
 use crate::gather;
@@ -249,6 +250,48 @@ impl World {
         self.unless_refused(layout.py(), keywords, || call.gather(&world))?
     }
 
+    /// Collective: commits this rank's `items`, on its disk and its partner's, together with the scatters in `rounds`.
+    /// Those are results, commits or numbers of rounds that are kept, or that the last checkpoint names.
+    /// They and the items last until the next checkpoint has committed.
+    ///
+    /// `items` is bytes, or an array with a row for each item. One in C order is not copied, and is read-only meanwhile.
+    /// Ranks may have any number of rows, and must agree on their size, on `tag` and on `rounds`.
+    #[pyo3(signature = (tag, rounds, items, *, deadline = None))]
+    fn checkpoint<'py>(
+        &self,
+        tag: Argument<'_, 'py>,
+        rounds: Argument<'_, 'py>,
+        items: Argument<'_, 'py>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<()> {
+        let (world, keywords) =
+            (self.joined()?, Keywords { tag: Some(tag), deadline, ..Keywords::default() });
+        self.unless_refused(tag.py(), keywords, || checkpoint::take(&world, rounds, items, keywords))?
+    }
+
+    /// The last checkpoint, if there is one. Not collective. After a restart it is the same on all ranks.
+    fn last_checkpoint(&self, py: Python<'_>) -> PyResult<Option<Checkpoint>> {
+        let world = self.joined()?;
+        Ok(waiting::blocking(py, move || world.last_checkpoint())?.map(Checkpoint))
+    }
+
+    /// A range of a checkpoint's `items`, whichever ranks gave them, or else those that this rank gave. Not collective.
+    ///
+    /// They are put in `out`, or in a new array with a row for each. Its `dtype` is the item's or that of its parts,
+    /// or else bytes. Once the next checkpoint has committed, this raises Expired.
+    #[pyo3(signature = (saved, items = None, dtype = None, *, out = None))]
+    fn restore<'py>(
+        &self,
+        py: Python<'py>,
+        saved: &Checkpoint,
+        items: Option<Bound<'py, PyAny>>,
+        dtype: Option<Argument<'_, 'py>>,
+        out: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let items = items.map_or_else(|| convert::range(py, saved.0.own_items()), Ok)?;
+        checkpoint::restore(&*self.joined()?, saved, items, [dtype, out])
+    }
+
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
     /// They are told `str(why)`.
     fn refuse(&self, py: Python<'_>, why: Argument) -> PyResult<()> {
@@ -260,7 +303,7 @@ impl World {
     }
 
     /// Waits for the outcome of a round, such as one in doubt. Raises RoundFailed if it failed.
-    /// A gather or a `close` that went through is given as None: it commits no array.
+    /// A gather, a checkpoint or a `close` that went through is given as None: it commits no array.
     #[pyo3(signature = (round, deadline = None))]
     fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Option<Commit>> {
         let (world, deadline) = (self.joined()?, deadline.map(convert::duration).transpose()?);

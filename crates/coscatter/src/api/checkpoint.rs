@@ -14,7 +14,7 @@ use coscatter_core::node::{Answer, Call, CheckpointCall, Request, Ticket};
 use coscatter_core::{CheckpointIndex, Extent};
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
 /// A checkpoint that has committed. Its items are numbered from 0, in the order of the ranks that gave them.
@@ -137,7 +137,7 @@ impl World {
         let mut last = requests.commit_state()?.checkpoint().cloned();
         while let Some(record) = last {
             match self.index_of(&record) {
-                Ok(index) => return Ok(Some(Checkpoint { record, index: index.into(), rank: self.rank })),
+                Ok(index) => return Ok(Some(Checkpoint { record, index, rank: self.rank })),
                 // Another thread has taken the next one, or a call that is in doubt has.
                 Err(Error::Expired { round }) => {
                     last = requests.checkpoint_after(round)?;
@@ -149,8 +149,26 @@ impl World {
         Ok(None)
     }
 
+    /// The last checkpoint, if that is the one of `round`.
+    #[doc(hidden)] // For the bindings, which name a checkpoint by its round.
+    pub fn checkpoint_of(&self, round: Round) -> Result<Checkpoint> {
+        match self.last_checkpoint()? {
+            Some(last) if last.round() == round => Ok(last),
+            Some(last) if last.round() > round && round > Round(0) => Err(Error::Expired { round }),
+            _ => Err(Error::Usage(format!("round {round} is no checkpoint that this rank knows of"))),
+        }
+    }
+
+    fn index_of(&self, record: &Arc<CheckpointRecord>) -> Result<Arc<CheckpointIndex>> {
+        let cache = || self.last_index.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = cache().clone().filter(|(of, _)| of == record);
+        let index = known.map_or_else(|| self.load_index(record).map(Arc::new), |(_, index)| Ok(index))?;
+        *cache() = Some((record.clone(), index.clone()));
+        Ok(index)
+    }
+
     /// Every block has the index. This rank's is the nearest.
-    fn index_of(&self, record: &CheckpointRecord) -> Result<CheckpointIndex> {
+    fn load_index(&self, record: &CheckpointRecord) -> Result<CheckpointIndex> {
         let mut asked = Asked::new(&self.engine.requests)?;
         for owner in (0..record.ranks).map(|nth| Rank((self.rank.0 + nth) % record.ranks)) {
             asked.ask(record.block(owner), 0, 0..0)?;

@@ -12,7 +12,8 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{JobConfig, Layout, Op, Rank, Roster, Round, Spec};
+use coscatter_base::{CheckpointRecord, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
+use coscatter_core::CheckpointIndex;
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
 use std::fmt;
@@ -40,6 +41,8 @@ pub struct World {
     /// Stands in for the current roster in a forked child.
     first_roster: Arc<Roster>,
     pub(crate) doubted_claims: Mutex<Option<DoubtedClaims>>,
+    /// That of the checkpoint which was last asked for.
+    pub(crate) last_index: Mutex<Option<(Arc<CheckpointRecord>, Arc<CheckpointIndex>)>>,
 }
 
 /// Joining, and who is in the job.
@@ -103,6 +106,7 @@ impl World {
             restarted,
             first_roster,
             doubted_claims: Mutex::default(),
+            last_index: Mutex::default(),
         };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
             tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);

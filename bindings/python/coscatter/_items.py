@@ -1,0 +1,44 @@
+"""A checkpoint's items as NumPy has them, which is one in each row of an array, and as the library takes them: bytes."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from ._errors import UsageError
+
+
+def _bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:
+    if array.dtype.hasobject:
+        raise UsageError("items cannot hold Python objects; pickle those into bytes")
+    return array.reshape(-1).view(np.uint8)
+
+
+def to_save(items: Any) -> tuple[NDArray[np.uint8], int]:
+    """Their bytes, which are a copy only if the array is not in C order, and the size of one item."""
+    array = np.frombuffer(items, np.uint8) if isinstance(items, bytes) else np.asarray(items, order="C")
+    if array.ndim == 0:
+        raise UsageError("items must be bytes, or an array with a row for each item")
+    return _bytes_of(array), array.itemsize * math.prod(array.shape[1:])
+
+
+def to_restore(
+    items: range, item_bytes: int, dtype: DTypeLike | None, out: NDArray[Any] | None
+) -> tuple[NDArray[Any], NDArray[np.uint8]]:
+    """The array for a range of items, which is `out` or a new one, and its bytes."""
+    if not isinstance(items, range) or items.step != 1 or not 0 <= items.start <= items.stop < 2**63:
+        raise UsageError(f"items must be a range from 0 or more, in steps of 1, not {items!r}")
+    if out is None:
+        size = np.dtype(np.uint8 if dtype is None else dtype).itemsize
+        if size == 0 or item_bytes % size:
+            raise UsageError(f"cannot restore items of {item_bytes} bytes into a dtype of {size}")
+        shape = (len(items),) if size == item_bytes else (len(items), item_bytes // size)
+        out = np.empty(shape, np.uint8 if dtype is None else dtype)
+    elif dtype is not None:
+        raise UsageError("give dtype or out, not both")
+    elif not isinstance(out, np.ndarray) or hasattr(out, "mask") or not (out.flags.c_contiguous and out.flags.writeable):
+        raise UsageError("out must be a writeable, unmasked array in C order")
+    elif out.ndim > 1 and len(out) != len(items):
+        raise UsageError(f"out has {len(out)} rows for {len(items)} items")
+    return out, _bytes_of(np.asarray(out))

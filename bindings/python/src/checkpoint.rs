@@ -1,0 +1,111 @@
+//! From the arguments of `checkpoint` and `restore` to the library's bytes. `coscatter/_items.py` judges the arrays.
+
+use crate::arrays::unmasked;
+use crate::errors::usage;
+use crate::read_only::ReadOnly;
+use crate::results::Commit;
+use crate::round::{Argument, Keywords};
+use crate::{convert, waiting};
+use coscatter::{Round, World};
+use numpy::PyArray1;
+use numpy::prelude::*;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+/// A checkpoint that has committed. Its items are numbered from 0, in the order of the ranks that gave them.
+#[pyclass(frozen, eq, module = "coscatter")]
+#[derive(PartialEq)]
+pub(crate) struct Checkpoint(pub coscatter::Checkpoint);
+
+#[pymethods]
+impl Checkpoint {
+    /// The round in which it was taken.
+    #[getter]
+    fn round(&self) -> u64 {
+        self.0.round().0
+    }
+
+    /// The caller's tag.
+    #[getter]
+    fn tag(&self) -> u64 {
+        self.0.tag()
+    }
+
+    /// The scatters that it names, in the caller's order. `World.open` takes them until the next checkpoint.
+    #[getter]
+    fn rounds(&self) -> Vec<Commit> {
+        self.0.rounds().into_iter().map(Commit).collect()
+    }
+
+    /// The size of one item.
+    #[getter]
+    fn item_bytes(&self) -> usize {
+        self.0.item_bytes()
+    }
+
+    /// How many items all ranks gave together.
+    #[getter]
+    fn items(&self) -> u64 {
+        self.0.items()
+    }
+
+    /// How many ranks took it.
+    #[getter]
+    fn ranks(&self) -> usize {
+        self.0.ranks()
+    }
+
+    /// The range of items that this rank gave.
+    #[getter]
+    fn own_items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        convert::range(py, self.0.own_items())
+    }
+
+    /// The range of items that a rank gave.
+    fn items_of<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Bound<'py, PyAny>> {
+        convert::range(py, self.0.items_of(rank))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Checkpoint: round {}, tag {}, {} items>", self.round(), self.tag(), self.items())
+    }
+}
+
+/// A complaint about the arguments, or else how the round ended. Were pyo3 to refuse one, it would leave the other ranks waiting.
+pub(crate) fn take(
+    world: &World,
+    rounds: Argument,
+    items: Argument,
+    keywords: Keywords,
+) -> PyResult<PyResult<()>> {
+    let py = items.py();
+    let (tag, deadline) = (keywords.tag()?, keywords.deadline()?);
+    let number = |named: Bound<'_, PyAny>| named.getattr("round").unwrap_or(named).extract().map(Round);
+    let rounds =
+        rounds.try_iter().and_then(|all| all.map(|named| number(named?)).collect::<PyResult<Vec<_>>>());
+    let rounds =
+        rounds.map_err(|_| usage("rounds must be a list of results, commits or numbers of rounds"))?;
+    let plain = if items.is_instance_of::<PyBytes>() { items.clone() } else { unmasked(items, "items")? };
+    let (bytes, item_bytes): (Bound<'_, PyArray1<u8>>, usize) =
+        py.import("coscatter._items")?.call_method1("to_save", (plain,))?.extract()?;
+    let (_read_only, bytes) = (ReadOnly::new(bytes.as_untyped(), items), bytes.try_readonly()?);
+    let bytes = bytes.as_slice()?;
+    Ok(waiting::blocking(py, || world.checkpoint_bytes(tag, &rounds, bytes, item_bytes, deadline).map(drop)))
+}
+
+pub(crate) fn restore<'py>(
+    world: &World,
+    Checkpoint(saved): &Checkpoint,
+    items: Bound<'py, PyAny>,
+    [dtype, out]: [Option<Argument<'_, 'py>>; 2],
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = items.py();
+    let (out, bytes): (Bound<'_, PyAny>, Bound<'_, PyArray1<u8>>) = py
+        .import("coscatter._items")?
+        .call_method1("to_restore", (&items, saved.item_bytes(), dtype, out))?
+        .extract()?;
+    let items = items.getattr("start")?.extract()?..items.getattr("stop")?.extract()?;
+    let mut bytes = bytes.try_readwrite().map_err(|_| usage("out is in use by another call"))?;
+    let bytes = bytes.as_slice_mut()?;
+    waiting::blocking(py, || world.restore_into(saved, items, bytes)).map(|()| out)
+}
