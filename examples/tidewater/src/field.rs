@@ -1,10 +1,10 @@
 //! A distributed array that takes deposits step after step, and survives crashes.
 //!
 //! Each round takes the field's last result in among its writes. The newest committed round is therefore
-//! the whole field: it is its own checkpoint, and its tag says how far it has come.
+//! the whole field: a checkpoint need only name it, and its tag says how far it has come.
 
 use crate::particles::Particle;
-use coscatter::{Chunk, Commit, Element, Layout, Op, Options, Result, Scattered, World};
+use coscatter::{Chunk, Commit, Element, Layout, Op, Options, Result, Round, Scattered, World};
 use std::ops::Range;
 
 /// The number of fields. A round's tag is `step * FIELDS + field`.
@@ -19,14 +19,18 @@ pub struct Field<'a, T> {
 }
 
 impl<'a, T: Element> Field<'a, T> {
-    /// The field as the `kept` rounds left it: in a new job, untouched.
-    pub fn open(world: &'a World, grid: &'a Layout, kept: &[Commit], number: u64, op: Op) -> Result<Self> {
-        let newest = kept.iter().rfind(|commit| commit.tag % u64::from(FIELDS) == number);
-        let latest = newest.map(|commit| world.open(commit.round, grid)).transpose()?;
+    /// The field as a checkpoint's `rounds` have it: in a new job, untouched.
+    pub fn open(world: &'a World, grid: &'a Layout, rounds: &[Commit], number: u64, op: Op) -> Result<Self> {
+        let own = rounds.iter().find(|commit| commit.tag % u64::from(FIELDS) == number);
+        let latest = own.map(|commit| world.open(commit.round, grid)).transpose()?;
         Ok(Field { world, grid, number, op, latest })
     }
 
-    pub fn steps_done(&self) -> u32 {
+    pub fn round(&self) -> Option<Round> {
+        self.latest.as_ref().map(Scattered::round)
+    }
+
+    fn steps_done(&self) -> u32 {
         self.latest.as_ref().map_or(0, |latest| (latest.tag() / u64::from(FIELDS)) as u32 + 1)
     }
 

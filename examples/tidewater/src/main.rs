@@ -1,7 +1,7 @@
 //! Tidewater: a storm surge drives silty water onto a coast, where it piles up.
 //!
-//! This file and `field.rs` show all that a simulation needs of coscatter: a grid, writes made on
-//! demand, a gather, retries, and resuming after a crash. The rest is physics and drawing.
+//! This file, `field.rs` and `state.rs` show all that a simulation needs of coscatter: a grid, writes made on
+//! demand, a gather, retries, and checkpoints. The rest is physics and drawing.
 
 mod coast;
 mod crowding;
@@ -10,14 +10,14 @@ mod flood;
 mod particles;
 mod picture;
 mod progress;
+mod state;
 mod timing;
 
 use clap::Parser;
 use coast::Coast;
-use coscatter::{Config, Durability, Error, Fault, Layout, Max, Min, Or, Order, Sum, World};
-use field::{FIELDS, Field};
-use flood::Flood;
-use particles::Particles;
+use coscatter::{Config, Durability, Error, Fault, Layout, Order, World};
+use field::FIELDS;
+use state::State;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use timing::StepTime;
@@ -34,6 +34,9 @@ struct Args {
     /// The number of steps that the surge takes
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     steps: u32,
+    /// How many steps lie between two checkpoints
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    checkpoint_every: u32,
     /// Where to write the picture
     #[arg(long, default_value = "flood.png")]
     picture: PathBuf,
@@ -51,13 +54,12 @@ fn main() -> anyhow::Result<()> {
     let across = (1..=world.size().isqrt()).rfind(|&parts| world.size() % parts == 0).unwrap_or(1);
     let (shape, parts) = ([coast.rows.into(), coast.columns.into()], [world.size() / across, across]);
     let grid = Layout::even_grid(shape, parts, Order::C)?;
-    // Bare results die with their rank, so after a restart those runs begin again.
-    let resume = || Fields::open(&world, &grid, &if stored { world.kept() } else { Vec::new() });
-    let mut fields = resume()?;
+    let mut state = None;
 
-    while let Err(trouble) = run(&args, &world, (&coast, &grid), stored, &mut fields) {
+    while let Err(trouble) = run(&args, &world, (&coast, &grid), stored, &mut state) {
         match trouble.downcast_ref::<Error>() {
-            Some(error) if error.fault().is_some_and(Fault::is_restart) => fields = resume()?,
+            // Some rank has lost its particles, so all go back to the checkpoint.
+            Some(error) if error.fault().is_some_and(Fault::is_restart) => state = None,
             Some(error) if may_pass(error) => std::thread::sleep(Duration::from_millis(500)),
             _ => return Err(trouble),
         }
@@ -74,37 +76,46 @@ fn may_pass(error: &Error) -> bool {
         || matches!(error.fault(), Some(Fault::Unreachable { .. } | Fault::GaveUp { .. } | Fault::Forgotten))
 }
 
-/// Takes the job from wherever the fields stand to its end. After a failure, call it again.
-fn run(
+/// Takes the job to its end, from its `state` or else from the last checkpoint. After a failure, call it again.
+fn run<'a>(
     args: &Args,
-    world: &World,
-    (coast, grid): (&Coast, &Layout),
+    world: &'a World,
+    (coast, grid): (&'a Coast, &'a Layout),
     stored: bool,
-    fields: &mut Fields,
+    state: &mut Option<State<'a>>,
 ) -> anyhow::Result<()> {
-    // Particles need no checkpoint: each is a function of its number and the step.
-    let mine = Layout::blocks(args.particles, world.size()).block(world.rank());
-    let mut particles = Particles::new(coast, mine, args.steps);
-    let (first, last, mut times) = (fields.flags.steps_done(), args.steps - 1, Vec::new());
+    let State { steps_done, particles, fields } = match state {
+        Some(state) => state,
+        None => state.insert(State::restore(world, (coast, grid), args.particles, args.steps)?),
+    };
+    let mut times = Vec::new();
 
-    for step in first..=last {
-        let began = Instant::now();
+    while *steps_done < args.steps {
+        let (step, began) = (*steps_done, Instant::now());
         particles.advance_to(step);
-        let (all, moved) = (&particles.all, Instant::now());
+        let (all, moved) = (&mut particles.all, Instant::now());
         fields.mass.deposit(step, all, |n| all[n].mass_dropped())?;
         fields.depth.deposit(step, all, |n| all[n].wave_depth())?;
         fields.arrival.deposit(step, all, |_| step)?;
-        let peaks = fields.depth.gather(all)?;
-        fields.flags.deposit(step, all, |n| all[n].flags(coast, peaks[n]))?;
+        fields
+            .depth
+            .gather(all)?
+            .into_iter()
+            .zip(&mut *all)
+            .for_each(|(peak, particle)| particle.peak = peak);
+        fields.flags.deposit(step, all, |n| all[n].flags(coast))?;
         if timing::is_timed(step, args.steps) {
             times.push(StepTime { whole: began.elapsed(), rounds: moved.elapsed() });
         }
+        if stored && (step + 1) % args.checkpoint_every == 0 {
+            world.checkpoint((step + 1).into(), &fields.rounds(), all)?;
+        }
+        *steps_done += 1;
         if world.rank() == 0 {
             progress::show(step + 1, args.steps);
         }
     }
 
-    particles.advance_to(last);
     fields.crowds.deposit(0, &particles.all, |_| 1)?;
 
     let report = || {
@@ -127,36 +138,5 @@ fn run(
         if stored || world.gather(&flags, &[u32::from(is_done)], &[0_u32])? == [1] {
             return Ok(world.close()?);
         }
-    }
-}
-
-/// What the water has done to each cell so far, in the order in which a step deposits it.
-struct Fields<'a> {
-    mass: Field<'a, f64>,
-    depth: Field<'a, f32>,
-    arrival: Field<'a, u32>,
-    flags: Field<'a, u32>,
-    /// How many particles were over it in the last step. It is deposited once, at the end.
-    crowds: Field<'a, u32>,
-}
-
-impl<'a> Fields<'a> {
-    fn open(world: &'a World, grid: &'a Layout, kept: &[coscatter::Commit]) -> Result<Fields<'a>, Error> {
-        Ok(Fields {
-            mass: Field::open(world, grid, kept, 0, Sum)?,
-            depth: Field::open(world, grid, kept, 1, Max)?,
-            arrival: Field::open(world, grid, kept, 2, Min)?,
-            flags: Field::open(world, grid, kept, 3, Or)?,
-            crowds: Field::open(world, grid, kept, 4, Sum)?,
-        })
-    }
-
-    fn read_all(&self) -> Result<Flood, Error> {
-        Ok(Flood {
-            mass: self.mass.read_all()?,
-            depth: self.depth.read_all()?,
-            arrival: self.arrival.read_all()?,
-            flags: self.flags.read_all()?,
-        })
     }
 }

@@ -1,10 +1,14 @@
 //! Parcels of silty water. The wind drives them east, the rising sea lifts them over the land,
 //! and dry ground stops them: so they crowd along the water's edge.
 //!
+//! The deepest wave that a cell has seen has scoured its bed, which hurries the particles that come later. So each
+//! depends on all the others, and no rank could make its own again without a checkpoint.
+//!
 //! Coarse silt sinks into the salt water along the bed. That runs down into the river's channel and up the
 //! estuary, until the river's outflow stops it. There the silt is trapped, in what is called a turbidity maximum.
 
 use crate::coast::{Coast, SOUTH, noise, random, river};
+use bytemuck::{Pod, Zeroable};
 use std::ops::Range;
 
 /// A flag: the water covered ground that is dry in a calm.
@@ -23,6 +27,9 @@ const SALT_LIMIT: f32 = 0.66;
 /// A step is several short moves, so that particles don't jump over islands.
 const MOVES_IN_A_STEP: u32 = 4;
 
+/// It is plain bytes, as a checkpoint takes them.
+#[repr(C)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 pub struct Particle {
     number: u64,
     x: f32,
@@ -31,7 +38,10 @@ pub struct Particle {
     pub cell: [i64; 2],
     /// The mean depth of the water there, in metres.
     depth: f32,
-    is_breaking: bool,
+    /// The deepest wave that its cell had seen when the last step ended.
+    pub peak: f32,
+    /// 1 if its last move ran into dry ground.
+    breaking: u64,
 }
 
 /// One rank's share of the particles.
@@ -53,10 +63,10 @@ impl Particle {
         self.depth * (1.0 + 0.3 * random(11, self.number))
     }
 
-    /// What it is doing to a cell on which the deepest wave of all was `peak`.
-    pub fn flags(&self, coast: &Coast, peak: f32) -> u32 {
-        let floods = coast.height_at(self.x, self.y) > 0.0 && peak > FLOOD_DEPTH;
-        (u32::from(floods) * FLOODED) | (u32::from(self.is_breaking) * BREAKING)
+    /// What it is doing to its cell.
+    pub fn flags(&self, coast: &Coast) -> u32 {
+        let floods = coast.height_at(self.x, self.y) > 0.0 && self.peak > FLOOD_DEPTH;
+        (u32::from(floods) * FLOODED) | (self.breaking as u32 * BREAKING)
     }
 
     /// Moves on by `time`, which counts in whole storms.
@@ -73,11 +83,12 @@ impl Particle {
         let sunk = (12.0 * (self.mass_dropped() as f32 - 1.02)).clamp(0.0, 1.0);
         let current = [0, 1].map(|axis| surface[axis] + sunk * (bed[axis] - surface[axis]));
 
-        let to_x = x + FETCH * time * current[0] + jostle[0];
+        let scoured = 1.0 + 0.05 * (self.peak - self.depth).clamp(0.0, 1.0);
+        let to_x = x + FETCH * time * scoured * current[0] + jostle[0];
         let to_y = y + FETCH * time * current[1] + jostle[1] * (1.0 - 0.65 * sunk);
         let (to_x, to_y) = (to_x.clamp(0.0, 1.0), SOUTH - (SOUTH - to_y.abs()).abs());
-        self.is_breaking = coast.height_at(to_x, to_y) >= sea_level;
-        if !self.is_breaking {
+        self.breaking = (coast.height_at(to_x, to_y) >= sea_level).into();
+        if self.breaking == 0 {
             (self.x, self.y) = (to_x, to_y);
         }
         self.sound(coast, sea_level);
@@ -94,12 +105,17 @@ impl<'a> Particles<'a> {
     pub fn new(coast: &'a Coast, numbers: Range<u64>, steps: u32) -> Particles<'a> {
         let launch = |number| {
             let (x, y) = (0.11 * (1.0 + random(8, number)), SOUTH / 2.0 * (1.0 + random(9, number)));
-            let mut particle = Particle { number, x, y, cell: [0; 2], depth: 0.0, is_breaking: false };
+            let mut particle = Particle { number, x, y, ..Particle::zeroed() };
             particle.sound(coast, 0.0);
             particle
         };
-        let moves_in_all = steps.saturating_mul(MOVES_IN_A_STEP);
-        Particles { coast, all: numbers.map(launch).collect(), moves_made: 0, moves_in_all }
+        Particles::in_step(coast, numbers.map(launch).collect(), 0, steps)
+    }
+
+    /// Particles that have made the moves of `step`.
+    pub fn in_step(coast: &'a Coast, all: Vec<Particle>, step: u32, steps: u32) -> Particles<'a> {
+        let [moves_made, moves_in_all] = [step, steps].map(|steps| steps.saturating_mul(MOVES_IN_A_STEP));
+        Particles { coast, all, moves_made, moves_in_all }
     }
 
     pub fn advance_to(&mut self, step: u32) {

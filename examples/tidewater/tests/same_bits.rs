@@ -69,10 +69,18 @@ impl Job {
     }
 
     fn kill_and_restart(&mut self, ranks: &[usize]) {
+        self.kill(ranks);
+        self.restart(ranks);
+    }
+
+    fn kill(&mut self, ranks: &[usize]) {
         for &rank in ranks {
             self.ranks[rank].kill().unwrap();
             assert_eq!(self.ranks[rank].wait().unwrap().code(), None, "the job ended before the kill");
         }
+    }
+
+    fn restart(&mut self, ranks: &[usize]) {
         for &rank in ranks {
             self.ranks[rank] = self.spawn(rank);
         }
@@ -131,6 +139,22 @@ fn killed_ranks_resume_where_the_job_stood_and_end_with_the_same_bits() {
         reached = next;
     }
     assert_eq!(job.digest(), Job::start(1, 200, &[]).digest());
+}
+
+#[test]
+fn a_host_that_is_lost_with_its_disks_gets_its_particles_back_and_the_job_ends_with_the_same_bits() {
+    // The bar shows every 25th step, so the first that it shows is five steps past a checkpoint.
+    let undisturbed = Job::start(1, 250, &[]);
+    let mut job = Job::start(6, 250, &[]);
+    assert_eq!(job.next_step_shown(), 25);
+    job.kill(&[2, 5]);
+    for rank in [2, 5] {
+        std::fs::remove_dir_all(job.folder.path().join(format!("rank-{rank}"))).unwrap();
+    }
+    job.restart(&[2, 5]);
+    let mut said = BufReader::new(job.ranks[0].stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("back at the checkpoint")));
+    assert_eq!(job.digest(), undisturbed.digest());
 }
 
 #[test]

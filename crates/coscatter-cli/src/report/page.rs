@@ -52,13 +52,24 @@ fn name(kind: Kind) -> String {
     format!("{:?} of {components}{:?}", kind.op, kind.ty).to_lowercase()
 }
 
-/// What went wrong in the run, and what the page leaves out.
+/// What went wrong in the run, what that was met with, and what the page leaves out.
 fn notes(run: &Run) -> String {
     let failure = |(round, fault): (&u64, &String)| format!("Round {round} failed: {}.", escape(fault));
     let mut notes: Vec<String> = run.failures.iter().take(FAILURES_SHOWN).map(failure).collect();
+    let moved = |([from, to], ranks): (&[String; 2], &usize)| {
+        format!("<b>Host {} took over {} from host {}.</b>", escape(to), some(*ranks, "rank"), escape(from))
+    };
+    notes.extend(run.moves.iter().take(FAILURES_SHOWN).map(moved));
+    let [size, time] = [|it: &(u64, f64)| it.0 as f64, |it: &(u64, f64)| it.1]
+        .map(|of| median(run.checkpoints.values().map(of)));
+    notes.extend(size.zip(time).map(|(size, time)| {
+        let taken = some(run.checkpoints.len(), "checkpoint");
+        format!("{taken} committed. The median one held {}, and took {}.", bytes(size), seconds(time))
+    }));
     let steps = || run.series.iter().flat_map(|series| &series.steps);
     let counted = [
         ("Further rounds that failed", run.failures.len().saturating_sub(FAILURES_SHOWN)),
+        ("Further moves between hosts", run.moves.len().saturating_sub(FAILURES_SHOWN)),
         (
             "Rounds drawn without some ranks, whose lines are missing",
             steps().filter(|it| it.ranks < run.place.size).count(),

@@ -67,7 +67,7 @@ impl Recording {
         let is_wanted = |round| self.rounds.contains(&round) && undone.is_none_or(|first| round < *first);
         match line {
             Line::Committed(part) => is_wanted(part.round.0),
-            Line::Failed { round, .. } => is_wanted(round.0),
+            Line::Failed { round, .. } | Line::Checkpoint { round, .. } => is_wanted(round.0),
             _ => true,
         }
     }

@@ -20,6 +20,10 @@ pub struct Run {
     pub series: Vec<Series>,
     pub committed: usize,
     pub failures: BTreeMap<u64, String>,
+    /// By round: each one's bytes and seconds.
+    pub checkpoints: BTreeMap<u64, (u64, f64)>,
+    /// The ranks that left one host for another, by the names of the two.
+    pub moves: BTreeMap<[String; 2], usize>,
     pub link_bytes_a_second: f64,
     pub is_speed_given: bool,
     pub unreadable_lines: usize,
@@ -102,6 +106,8 @@ impl Run {
     pub fn read(recording: &Recording, link_mbit: Option<u32>) -> Result<Run> {
         let mut kinds: HashMap<Kind, HashMap<(u64, u64), Step>> = HashMap::new();
         let (mut any_place, mut host_names, mut failures) = (None, BTreeMap::new(), BTreeMap::new());
+        let (mut checkpoints, mut moves, mut last_hosts) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let unreadable_lines = recording.each(|place, line| {
             match line {
                 Line::Committed(part) => {
@@ -110,7 +116,14 @@ impl Run {
                     steps.entry((epoch, round.0)).or_default().add(place, part);
                 }
                 Line::Failed { round, fault } => _ = failures.insert(round.0, fault.clone()),
+                &Line::Checkpoint { round, bytes, seconds } => {
+                    _ = checkpoints.insert(round.0, (bytes, seconds))
+                }
                 _ => {
+                    let last_host = last_hosts.insert(place.rank, place.host_name.clone());
+                    if let Some(left) = last_host.filter(|name| *name != place.host_name) {
+                        *moves.entry([left, place.host_name.clone()]).or_default() += 1;
+                    }
                     host_names.insert(place.host, place.host_name.clone());
                     any_place = Some(place.clone());
                 }
@@ -134,6 +147,8 @@ impl Run {
             series,
             committed,
             failures,
+            checkpoints,
+            moves,
             link_bytes_a_second: link_mbit.map_or(best_speed, |mbit| f64::from(mbit) * 1e6 / 8.0),
             is_speed_given: link_mbit.is_some(),
             unreadable_lines,

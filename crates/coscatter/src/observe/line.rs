@@ -12,6 +12,15 @@ pub enum Line {
     Place(Place),
     /// A call of this rank committed.
     Committed(Box<Committed>),
+    /// A checkpoint committed. Only rank 0 records it.
+    Checkpoint {
+        /// Its round.
+        round: Round,
+        /// The size of all ranks' items.
+        bytes: u64,
+        /// From rank 0's call until the commit.
+        seconds: f64,
+    },
     /// A call of this rank failed.
     Failed {
         /// Its round.

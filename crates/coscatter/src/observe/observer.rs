@@ -22,6 +22,8 @@ pub(crate) struct Observer {
     for_launcher: Option<Entry>,
     /// The voters that its launcher has last heard of.
     pub contacts: Vec<SocketAddr>,
+    /// The round of the last checkpoint, and its bytes.
+    checkpoint: Option<(Round, u64)>,
     _locator: Option<CloseOnFork<std::fs::File>>,
 }
 
@@ -40,6 +42,7 @@ impl Observer {
             last_failed: Round(0),
             contacts: for_launcher.as_ref().map(Entry::voters).unwrap_or_default(),
             for_launcher,
+            checkpoint: None,
             _locator: locator::wear(config),
         })
     }
@@ -51,6 +54,10 @@ impl Observer {
                 self.record(|| Line::Place(place(self.rank, roster, history)))
             }
             Notice::Stopped(Stop::Superseded { .. }) => self.for_launcher.iter().for_each(Entry::write),
+            Notice::CommitState(state) => {
+                self.checkpoint =
+                    state.checkpoint().map(|it| (it.round, it.items.saturating_mul(it.item_bytes)))
+            }
             // Only the answer to the call itself has statistics.
             Notice::Answer(_, Answer::Committed { record, block: Some(block), stats })
                 if **stats != Stats::default() =>
@@ -59,7 +66,13 @@ impl Observer {
                 self.record(|| Line::Committed(Box::new(committed(record, block, stats))));
             }
             Notice::Answer(_, Answer::Gathered(round, stats)) if **stats != Stats::default() => {
-                log(self.rank, *round, format_args!("a gather"), stats);
+                let Some((round, bytes)) = self.checkpoint.filter(|(its, _)| its == round) else {
+                    return log(self.rank, *round, format_args!("a gather"), stats);
+                };
+                log(self.rank, round, format_args!("a checkpoint of {bytes} bytes"), stats);
+                if self.rank == Rank(0) {
+                    self.record(|| Line::Checkpoint { round, bytes, seconds: stats.total().as_secs_f64() });
+                }
             }
             Notice::Answer(_, Answer::Failed(round, fault)) if *round != self.last_failed => {
                 self.last_failed = *round;
