@@ -11,6 +11,7 @@ from pathlib import Path
 
 import checker
 import doctored_calls  # noqa: F401 (it adds to DOCTORS)
+import doctored_checkpoints
 import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
 from checker.history import History
 from checker.report import Report, summarise
@@ -28,6 +29,7 @@ SCENES = {
     7_000_000: (4, "launchers ended by out of restarts"),
     9_000_001: (5, "restarts on empty disks"),
     12_000_001: (8, "repairs on full disks"),
+    13_000_000: (10, "restores checked"),
     14_000_000: (3, "kills that a child outlived"),
     15_000_000: (6, "replaced neighbours whose memory was traced"),
     16_000_000: (3, "kill just after a cut until named"),
@@ -107,8 +109,8 @@ def is_caught(out, bug):
     return [verdict(name, bool(found), f"  kept in {folder}", *summarise(violations))]
 
 
-def doctored_records_are_caught(out):
-    folder, clean, violations = run_job(out, 10, 6, ["kill"])
+def doctored_records_are_caught(out, seed=10, doctors=DOCTORS):
+    folder, clean, violations = run_job(out, seed, 6, ["kill"])
     verdicts = [
         verdict(
             "the record to be doctored is clean",
@@ -117,7 +119,7 @@ def doctored_records_are_caught(out):
             *summarise(violations),
         )
     ]
-    for doctor, promise, broken in DOCTORS:
+    for doctor, promise, broken in doctors:
         records, faults = copy.deepcopy(({it.name: it.all for it in clean.processes}, clean.faults))
         doctor(History(records, faults, clean.oracle))
         found = [
@@ -143,6 +145,7 @@ def main():
     with ProcessPoolExecutor(max(3, min(9, len(os.sched_getaffinity(0))))) as testbeds:
         tests = [testbeds.submit(keeps_its_promises, out, seed) for seed in CLEAN_SEEDS]
         tests += [testbeds.submit(doctored_records_are_caught, out)]
+        tests += [testbeds.submit(doctored_records_are_caught, out, 13_000_001, doctored_checkpoints.DOCTORS)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
         tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
         if can_play_scenes():

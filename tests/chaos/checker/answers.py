@@ -107,6 +107,7 @@ def attempts(history):
 
 def rounds_expire_on_time(history):
     numbers = [commit.number for commit in history.commits]
+    pinned = {pin for calls in history.checkpoint_calls.values() for call in calls for pin in call.made["pins"]}
     for process, number, began, got in attempts(history):
         place = bisect.bisect_right(numbers, number) + history.keep - 1
         expirer = history.commits[place] if place < len(numbers) else None
@@ -116,13 +117,17 @@ def rounds_expire_on_time(history):
                     13,
                     f"{process} was told at {history.at(got['t'])} that round {number} had expired, too soon",
                 )
-        elif expirer and "error" not in got:
+        elif expirer and "error" not in got and number not in pinned:
             if any(call.process is process and call.outcome["t"] < began for call in expirer.hearers):
                 yield 13, f"{process} had heard of round {expirer.number}, but round {number} had not expired"
 
 
 def read_errors_are_justified(history):
-    for process, number, began, got in attempts(history):
+    return errors_are_justified(history, attempts(history))
+
+
+def errors_are_justified(history, tries):
+    for process, number, began, got in tries:
         error, what = (
             got.get("error"),
             f"{process} asked for round {number} at {history.at(began)}, and got {got}",

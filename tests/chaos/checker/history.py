@@ -180,6 +180,9 @@ class History:
         self.gathers = [it for it in self.rounds.values() if it.gathered]
         self.successes = [it for it in self.rounds.values() if it.committed or it.gathered]
         self._match_calls()
+        self.checkpoint_calls = defaultdict(list)
+        for call in (call for process in self.processes for call in process.calls if "pins" in call.made):
+            self.checkpoint_calls[call.made["as"]].append(call)
         self.episodes = self._group_faults()
 
     def _gather_rounds(self):

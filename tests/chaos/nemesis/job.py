@@ -66,6 +66,7 @@ class Process(Follower):
         options |= {"spread": "true", "weigh": "true"} if topology.spread else {}
         options |= {"curious": "true"} if topology.scenes else {}
         options |= {"forks": "true"} if topology.forks else {}
+        options |= {"checkpoints": "true"} if topology.checkpoints else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def is_frozen(self):

@@ -19,6 +19,7 @@ class Topology:
     scenes: tuple = ()  # of scenes.py, played in turn in place of random faults
     deadline: float = None  # of every call, read and close
     spread: bool = False  # most steps have no hot range, and memory is weighed
+    checkpoints: bool = False  # some steps begin with one, and a thread keeps restoring
     forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
 
@@ -211,6 +212,14 @@ LONE_RETRIES = [
 # A disk stalls just before its owner calls a scatter.
 FIRST_STALL_SEED = 18_000_000
 STALLS = [Topology("4x2-stalls", (2,) * 4, **LIGHT, scenes=("a_disk_stalls_before_its_owner_calls",))]
+# The usual faults, while checkpoints are taken and restored. Under a small budget each has many records.
+FIRST_CHECKPOINT_SEED = 13_000_000
+SAVING = {"checkpoints": True, "budget": "9MiB"}
+CHECKPOINTS = [
+    Topology("4x2-checkpoints", (2,) * 4, **SAVING),
+    Topology("6x1-checkpoints", (1,) * 6, mbit=10, keep=2, **SAVING),
+    Topology("uneven-checkpoints", (4, 1, 2), mbit=40, keep=3, checkpoints=True),
+]
 # The whole job is killed, and its stores are copied and restored.
 FIRST_RESTORE_SEED = 19_000_000
 MOVING = {**REPAIRING, "scenes": ("the_job_moves_to_copies",)}
@@ -234,6 +243,7 @@ RANGES = {
     FIRST_SPREAD_SEED: SPREAD,
     FIRST_FETCH_SEED: FETCHES,
     FIRST_REPAIR_SEED: REPAIRS,
+    FIRST_CHECKPOINT_SEED: CHECKPOINTS,
     FIRST_FORK_SEED: FORKS,
     FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
     FIRST_FRESH_CUT_SEED: FRESH_CUTS,

@@ -1,6 +1,7 @@
 //! One rank of the chaos test. It judges nothing: it records what it gave and got, for the checker.
 
 mod callback;
+mod checkpoints;
 mod children;
 mod mistakes;
 mod patterns;
@@ -57,6 +58,9 @@ struct Args {
     /// Keep forking children that do nothing, and outlive this process
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     forks: bool,
+    /// Begin some steps with a checkpoint, and keep restoring from the last; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    checkpoints: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,
@@ -126,7 +130,9 @@ fn main() -> Result<()> {
         let client = client.clone();
         std::thread::spawn(move || watch::memory(&client));
     }
-    for task in [reader::read_committed, reader::probe_uncommitted, watch::leader] {
+    for task in
+        [reader::read_committed, reader::probe_uncommitted, checkpoints::keep_restoring, watch::leader]
+    {
         let client = client.clone();
         std::thread::spawn(move || task(&client));
     }

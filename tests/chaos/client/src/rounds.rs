@@ -8,7 +8,7 @@ use crate::mistakes::{self, Kind};
 use crate::patterns::Patterns;
 use crate::record::{both, describe, now};
 use crate::typed::{self, Call, Outcome, Waiter};
-use crate::{Client, reader, watch};
+use crate::{Client, checkpoints, reader, watch};
 use chaos_workload::{Dice, Grid, Step};
 use coscatter::{Error, Fault, Field, Result, Round};
 use serde_json::{Value, json};
@@ -28,6 +28,8 @@ struct Rounds<'a> {
     round: u64,
     /// The gathers that have gone through for the next step to be called.
     gathers: u64,
+    /// The last step whose checkpoint has gone through since the last failure.
+    saved_step: u64,
     retrying: bool,
     open: VecDeque<(u64, Waiter)>,
     patterns: Patterns,
@@ -42,6 +44,7 @@ pub fn run(client: &Client) -> Result<()> {
         step: client.world.last_committed().map_or(0, |commit| commit.tag),
         round: client.world.status()?.decided.0,
         gathers: 0,
+        saved_step: 0,
         retrying: false,
         open: VecDeque::new(),
         patterns: Patterns::default(),
@@ -55,6 +58,15 @@ pub fn run(client: &Client) -> Result<()> {
         }
         if client.args.weigh && rounds.open.is_empty() {
             client.record.put("memory at rest", watch::weigh(client));
+        }
+        if rounds.must_checkpoint() {
+            // It names the last commit, which is the same on all ranks only with no round open.
+            if rounds.open.is_empty() {
+                rounds.checkpoint()?
+            } else {
+                rounds.wait_for_oldest()?
+            }
+            continue;
         }
         let (due, ordered) = (rounds.due(), callback::order(client).exists());
         let behind = due == Some(Kind::Gather) && !over && rounds.may_gather_behind();
@@ -71,7 +83,7 @@ pub fn run(client: &Client) -> Result<()> {
         if rounds.open.is_empty() {
             rounds.call(Kind::Begin)?;
         }
-        while rounds.open.len() < depth && rounds.due().is_none() {
+        while rounds.open.len() < depth && rounds.due().is_none() && !rounds.must_checkpoint() {
             rounds.call(Kind::Begin)?;
         }
         rounds.wait_for_oldest()?;
@@ -203,6 +215,24 @@ impl Rounds<'_> {
             }
         }
         Ok(())
+    }
+
+    fn must_checkpoint(&self) -> bool {
+        checkpoints::is_due(self.client, self.next_step()) && self.saved_step != self.next_step()
+    }
+
+    fn checkpoint(&mut self) -> Result<()> {
+        let (client, number) = (self.client, self.next_step());
+        let count = if self.dice.one_in(6) { 0 } else { self.dice.below(3 * client.job.writes) };
+        let (first, rounds) =
+            (self.dice.below(1 << 48), Vec::from_iter(client.world.last_committed().map(|it| it.round)));
+        let bytes = Vec::from_iter((first..first + count).flat_map(u64::to_ne_bytes));
+        (self.calls, self.round, self.saved_step) = (self.calls + 1, self.round + 1, number);
+        let made = json!({"call": self.calls, "step": number, "as": self.round, "hot": Step::new(client.job, number).hot_owner});
+        client.record.put("call", both(made, json!({"items": [first, count], "pins": rounds})));
+        let deadline = self.start_waiting(self.calls, true);
+        let saved = client.world.checkpoint_bytes(number, &rounds, &bytes, 8, deadline);
+        self.hear_gather(saved.map(drop), json!({}))
     }
 
     fn note_pattern(&self, slot: Option<usize>, committed: bool) {
@@ -367,7 +397,7 @@ impl Rounds<'_> {
         client.record.put("outcome", both(json!({"call": call, "last": last}), describe(&error)));
         let Error::Failed { round, fault, .. } = error else { return Ok(()) };
         self.wait_for_all()?;
-        (self.round, self.gathers, self.retrying) = (round.0, 0, true);
+        (self.round, self.gathers, self.saved_step, self.retrying) = (round.0, 0, 0, true);
         match fault {
             // Some rank's time is up. Following it spares the ranks a common clock.
             Fault::Mismatch { field: Field::Call, its, others, .. }
