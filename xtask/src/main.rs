@@ -25,7 +25,7 @@ enum Task {
     Bindings(bindings::Args),
     /// Strikes real jobs with faults, and holds what their clients saw against every promise
     Chaos(chaos::Args),
-    /// Floods a coast with Tidewater, on several pretend hosts, and draws the result
+    /// Floods a coast with Tidewater, on pretend hosts of which it loses one, and draws the result
     Demo,
     /// Installs the libraries, headers, Fortran module and the coscatter command
     Install(install::Args),

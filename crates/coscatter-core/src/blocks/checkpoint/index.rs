@@ -137,3 +137,13 @@ fn every_range_of_items_is_found_across_records_and_empty_blocks() {
     }
     assert_eq!([0, 4, 7, 99].map(|rank| index.items_of(Rank(rank))), [0..0, 5..6, 10..10, 10..10]);
 }
+
+#[test]
+fn the_stored_bytes_of_format_6_keep_their_meaning() {
+    let checkpoint: CheckpointRecord = decode(b"\x05\x09\x02\x07\x18\x04\x00").unwrap();
+    let CheckpointRecord { round, epoch, ranks, tag, item_bytes, items, .. } = checkpoint;
+    assert_eq!((round.0, epoch.0, ranks, tag, item_bytes, items), (5, 9, 2, 7, 24, 4));
+    let (label, index) = (b"ckpt\x18\x40\x02\x01\x04\x01m", CheckpointIndex::new(24, 64, [1, 3].into_iter()));
+    assert_eq!(CheckpointIndex::of_label(&checkpoint, label), Ok(index));
+    assert!(decode::<crate::Label>(label).is_err());
+}
