@@ -37,7 +37,11 @@ def to_restore(
         out = np.empty(shape, np.uint8 if dtype is None else dtype)
     elif dtype is not None:
         raise UsageError("give dtype or out, not both")
-    elif not isinstance(out, np.ndarray) or hasattr(out, "mask") or not (out.flags.c_contiguous and out.flags.writeable):
+    elif (
+        not isinstance(out, np.ndarray)
+        or hasattr(out, "mask")
+        or not (out.flags.c_contiguous and out.flags.writeable)
+    ):
         raise UsageError("out must be a writeable, unmasked array in C order")
     elif out.ndim > 1 and len(out) != len(items):
         raise UsageError(f"out has {len(out)} rows for {len(items)} items")

@@ -20,6 +20,7 @@ program checkpoints
   call structures_come_back_with_their_round
   call columns_sections_and_components_are_items
   call what_cannot_be_read_fails_on_all
+  call a_pointer_to_a_component_is_right_or_refused
   call coscatter_close(world)
   print '(a)', 'passed'
 
@@ -77,18 +78,34 @@ contains
 
   subroutine what_cannot_be_read_fails_on_all
     type(particle), target :: table(2, 2)
-    integer, pointer :: part(:)
     integer(int64) :: last
     table = particle(0, 0, 0)
     last = saved%round
     call coscatter_checkpoint(world, NONE, transpose(table%nth), stat=stat)
     call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'pass a copy') > 0, 'a transpose')
-    part => table(:, 1)%nth
-    call coscatter_checkpoint(world, NONE, part, stat=stat)
-    call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'pass a copy') > 0, 'a pointer')
     call of_assumed_size([1, 2, 3])
     call coscatter_last_checkpoint(world, saved)
     call expect(saved%round == last, 'the last one stands')
+  end subroutine
+
+  subroutine a_pointer_to_a_component_is_right_or_refused
+    type(particle), target :: some(5)
+    integer, pointer :: part(:)
+    some = [(particle(0, -1, i), i=1, 5)]
+    part => some%nth
+    call coscatter_checkpoint(world, NONE, part, stat=stat)
+    call expect_saved([1, 2, 3, 4, 5])
+    call coscatter_checkpoint(world, NONE, part(2:4), stat=stat)
+    call expect_saved([2, 3, 4])
+  end subroutine
+
+  subroutine expect_saved(due)
+    integer, intent(in) :: due(:)
+    integer :: back(size(due))
+    if (stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'pass a copy') > 0) return
+    call coscatter_last_checkpoint(world, saved)
+    call coscatter_restore(world, saved, saved%first, back)
+    call expect(stat == COSCATTER_OK .and. all(back == due), 'a pointer')
   end subroutine
 
   subroutine of_assumed_size(items)

@@ -24,11 +24,15 @@ def records_come_back_with_their_rounds(world):
         world.scatter(grid, "sum", [0], [1])
     saved = world.last_checkpoint()
     assert (saved.tag, saved.ranks, saved.item_bytes) == (7, world.size, 20)
-    assert [commit.tag for commit in saved.rounds] == [3] * 3 and saved.own_items == saved.items_of(world.rank)
+    assert [commit.tag for commit in saved.rounds] == [3] * 3 and saved.own_items == saved.items_of(
+        world.rank
+    )
     assert world.open(saved.rounds[0], grid).read([2]) == [1.5 * world.size]
     everyone = np.concatenate([particles(rank) for rank in range(world.size)])
     np.testing.assert_array_equal(world.restore(saved, dtype=PARTICLE), particles(world.rank), strict=True)
-    np.testing.assert_array_equal(world.restore(saved, range(5, saved.items), PARTICLE), everyone[5:], strict=True)
+    np.testing.assert_array_equal(
+        world.restore(saved, range(5, saved.items), PARTICLE), everyone[5:], strict=True
+    )
     world.checkpoint(8, [], pickle.dumps({"rank": world.rank}))
     with pytest.raises(Expired):
         world.restore(saved, range(1))
@@ -38,7 +42,9 @@ def records_come_back_with_their_rounds(world):
 def rows_are_items_in_any_order_of_memory_and_are_not_copied_in_c_order(world):
     table = np.arange(600_000.0).reshape(-1, 3) + world.rank
     world.checkpoint(1, [], np.asfortranarray(table)[::2])
-    np.testing.assert_array_equal(world.restore(world.last_checkpoint(), dtype=float), table[::2], strict=True)
+    np.testing.assert_array_equal(
+        world.restore(world.last_checkpoint(), dtype=float), table[::2], strict=True
+    )
     out = np.zeros_like(table)
     tracemalloc.start()
     world.checkpoint(2, [], table)
