@@ -1,4 +1,4 @@
-"""Falsified records of a job with checkpoints, as in doctored.py. Each must break promise 27."""
+"""Falsified records of a job with checkpoints, as in doctored.py."""
 
 
 def events(history, kind):
@@ -6,7 +6,9 @@ def events(history, kind):
 
 
 def an_item_of_another_call(history):
-    next(it for it in events(history, "restore") if it.get("runs") and it["asked"] in history.rounds)["runs"][0][0] ^= 1
+    next(it for it in events(history, "restore") if it.get("runs") and it["asked"] in history.rounds)["runs"][
+        0
+    ][0] ^= 1
 
 
 def a_checkpoint_that_is_forgotten(history):
@@ -19,17 +21,22 @@ def a_checkpoint_that_expires_too_soon(history):
         event["error"] = "Expired"
 
 
+def items_that_are_lost_though_no_disk_was(history):
+    for fault in history.faults:
+        fault.pop("disks", None)
+    for event in events(history, "restore"):
+        event.update(error="Lost", owner=0)
+
+
 def a_pinned_round_that_expires(history):
     for event in events(history, "open"):
         event["error"] = "Expired"
 
 
 DOCTORS = [
-    (doctor, 27, True)
-    for doctor in (
-        an_item_of_another_call,
-        a_checkpoint_that_is_forgotten,
-        a_checkpoint_that_expires_too_soon,
-        a_pinned_round_that_expires,
-    )
+    (an_item_of_another_call, 27, True),
+    (a_checkpoint_that_is_forgotten, 27, True),
+    (a_checkpoint_that_expires_too_soon, 27, True),
+    (items_that_are_lost_though_no_disk_was, 13, True),
+    (a_pinned_round_that_expires, 27, True),
 ]

@@ -2,7 +2,9 @@
 
 import itertools
 
-from .answers import attempts, errors_are_justified
+from .answers import attempts, errors_are_justified, may_be_lost
+
+REPAIR_SECONDS = 5
 
 
 def taken(history):
@@ -20,7 +22,9 @@ def may_be_last(history, process, began, ended):
     """The numbers of the checkpoints that a process may take for the last between two times. 0 is none."""
     heard = [it.outcome for it in process.calls if it.outcome and it.outcome["t"] < began]
     known = max([it.get("round", 0) for it in heard] + (process.joined["last"] or [0])[:1])
-    before = [it.number for it in taken(history) if it.number <= known or it.heard + history.skew < process.started]
+    before = [
+        it.number for it in taken(history) if it.number <= known or it.heard + history.skew < process.started
+    ]
     least = max(before, default=0)
     return {least} | {it for it in called_by_all(history, ended + history.skew) if it > least}
 
@@ -30,7 +34,8 @@ def called_by_all(history, time):
     return {
         number
         for number, calls in history.checkpoint_calls.items()
-        if len({it.process.rank for it in calls if it.made["t"] < time} | history.lost_records) == history.size
+        if len({it.process.rank for it in calls if it.made["t"] < time} | history.lost_records)
+        == history.size
         and not getattr(history.rounds.get(number), "failure", None)
     }
 
@@ -41,31 +46,106 @@ def the_last_checkpoint_is_the_one_that_committed_last(history):
             if "error" in got:
                 yield from errors_are_justified(history, [(process, None, got["began"], got)])
                 continue
-            saved, allowed = got["saved"] or {"round": 0}, may_be_last(history, process, got["began"], got["t"])
+            saved, allowed = (
+                got["saved"] or {"round": 0},
+                may_be_last(history, process, got["began"], got["t"]),
+            )
             if saved["round"] not in allowed:
-                yield 27, f"{process} had {saved} as the last checkpoint at {history.at(got['t'])}, not one of {allowed}"
+                yield (
+                    27,
+                    f"{process} had {saved} as the last checkpoint at {history.at(got['t'])}, not one of {allowed}",
+                )
             elif (it := history.rounds.get(saved["round"])) and (parts := given(history, it)):
                 ends = list(itertools.accumulate(count for _, count in parts))
-                if saved != {"round": it.number, "step": it.tag, "rounds": it.calls[0].made["pins"], "ends": ends}:
+                if saved != {
+                    "round": it.number,
+                    "step": it.tag,
+                    "rounds": it.calls[0].made["pins"],
+                    "ends": ends,
+                }:
                     yield 27, f"{process} had {saved}, which the calls of round {it.number} do not explain"
 
 
+def names_a_lost_block(history, number, failure):
+    """Whether a checkpoint was rightly refused for a round of which the blamed rank's block is lost."""
+    pins = {pin for call in history.checkpoint_calls.get(number, []) for pin in call.made["pins"]}
+    return "block is lost" in failure["text"] and any(
+        may_be_lost(history, history.rounds.get(pin), failure["ranks"][0], failure["t"]) for pin in pins
+    )
+
+
 def runs_of(parts, first, end):
-    starts = itertools.accumulate((count for _, count in parts), initial=0)
-    cuts = ((item - start, max(first, start), min(end, start + count)) for (item, count), start in zip(parts, starts))
-    return [[offset + low, high - low] for offset, low, high in cuts if low < high]
+    runs, start = [], 0
+    for item, count in parts:
+        low, high = max(first, start), min(end, start + count)
+        runs += [[item + low - start, high - low]] * (low < high)
+        start += count
+    return runs
+
+
+def was_lost_before_its_repair(history, number, owner, time):
+    """Whether one holder lost its disk after the checkpoint, and the other before the first said that it had its copies."""
+    called = min((call.made["t"] for call in history.checkpoint_calls.get(number, [])), default=time)
+    losses = [it for it in history.faults or [] if it.get("disks") not in (None, "intact")]
+    losses = [it for it in losses if called < it["end"] and it["begin"] < time]
+    for one, other in itertools.permutations((owner, history.hosts.partner(owner))):
+        whole = [
+            it["t"] for process in history.by_rank[one] for it in process.events["copies"] if not it["short"]
+        ]
+        for first, second in itertools.permutations(losses, 2):
+            is_unmended = not any(first.get("healing", first["end"]) < it < second["begin"] for it in whole)
+            if (
+                one in first["ranks"]
+                and other in second["ranks"]
+                and first["begin"] < second["begin"]
+                and is_unmended
+            ):
+                return True
+    return False
+
+
+def copies_come_back_soon(history):
+    """A rank stays short of a block that is lost, until the next checkpoint."""
+    losses = [
+        it["t"]
+        for process in history.processes
+        for it in process.events["restore"]
+        if it.get("error") == "Lost"
+    ]
+    for process in history.processes:
+        for event, after in itertools.pairwise([*process.events["copies"], {"t": process.ended}]):
+            begin, end = event["t"], min(after["t"], process.replaced)
+            if event["short"] and history.faults is not None and not any(begin < it < end for it in losses):
+                calm = max([begin] + [it.settled for it in history.episodes_between(begin, end)])
+                history.times["short of copies after a commit"].append(max(0, end - calm))
+                if end - calm > REPAIR_SECONDS + history.stalled(calm, end):
+                    yield 9, f"{process} was short of copies for {end - calm:.1f} s without a fault"
 
 
 def restores_give_what_the_ranks_saved(history):
     for process in history.processes:
         for got in process.events["restore"]:
             number, what = got["asked"], f"{process} restored {got}"
+            if got.get("error") == "Lost" and was_lost_before_its_repair(
+                history, number, got["owner"], got["t"]
+            ):
+                history.counts["restores lost with a second disk, before the repair"] += 1
+                continue
             yield from errors_are_justified(history, [(process, number, got["began"], got)])
-            if got.get("error") == "Expired" and max(may_be_last(history, process, got["began"], got["t"])) <= number:
+            if (
+                got.get("error") == "Expired"
+                and max(may_be_last(history, process, got["began"], got["t"])) <= number
+            ):
                 yield 27, f"{what}, before the next checkpoint"
-            if "runs" in got and number in history.rounds and (parts := given(history, history.rounds[number])):
+            if (
+                "runs" in got
+                and number in history.rounds
+                and (parts := given(history, history.rounds[number]))
+            ):
                 history.counts["restores checked"] += 1
-                history.counts.update(["restores by a successor"] * (process.started > history.rounds[number].heard))
+                history.counts.update(
+                    ["restores by a successor"] * (process.started > history.rounds[number].heard)
+                )
                 if got["runs"] != runs_of(parts, *got["items"]):
                     yield 27, f"{what}, but the ranks gave {parts}"
 
@@ -75,11 +155,15 @@ def named_rounds_last_until_the_next_checkpoint(history):
     for process, number, began, got in attempts(history):
         is_gone = got.get("error") == "Expired" and number in pinner
         if is_gone and max(may_be_last(history, process, began, got["t"])) <= pinner[number]:
-            yield 27, f"{process} was told at {history.at(got['t'])} that the pinned round {number} had expired"
+            yield (
+                27,
+                f"{process} was told at {history.at(got['t'])} that the pinned round {number} had expired",
+            )
 
 
 CHECKS = [
     the_last_checkpoint_is_the_one_that_committed_last,
     restores_give_what_the_ranks_saved,
+    copies_come_back_soon,
     named_rounds_last_until_the_next_checkpoint,
 ]

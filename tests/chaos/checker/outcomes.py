@@ -4,6 +4,7 @@ import bisect
 import itertools
 
 from .forgetting import VETOES
+from .checkpoints import names_a_lost_block
 from .gathers import spoilt_boxes
 from .stores import was_refused
 
@@ -209,6 +210,8 @@ def callers_are_blamed_rightly(history):
         fault, ranks = it.failure["fault"], set(it.failure["ranks"])
         if fault == "BadInput" and "Refused" in it.failure["text"] and spoilt_boxes(history, it.number - 1):
             continue  # gathers.py judges whom it names.
+        if names_a_lost_block(history, it.number, it.failure):
+            continue
         if fault in guilty and not ranks & history.lost_records:
             promise, did_it = guilty[fault]
             heard = {call.process.rank for call in it.hearers}

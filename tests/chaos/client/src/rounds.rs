@@ -30,6 +30,8 @@ struct Rounds<'a> {
     gathers: u64,
     /// The last step whose checkpoint has gone through since the last failure.
     saved_step: u64,
+    /// A round up to this one has lost a block, so no checkpoint can name it.
+    lost_until: u64,
     retrying: bool,
     open: VecDeque<(u64, Waiter)>,
     patterns: Patterns,
@@ -45,6 +47,7 @@ pub fn run(client: &Client) -> Result<()> {
         round: client.world.status()?.decided.0,
         gathers: 0,
         saved_step: 0,
+        lost_until: 0,
         retrying: false,
         open: VecDeque::new(),
         patterns: Patterns::default(),
@@ -224,8 +227,12 @@ impl Rounds<'_> {
     fn checkpoint(&mut self) -> Result<()> {
         let (client, number) = (self.client, self.next_step());
         let count = if self.dice.one_in(6) { 0 } else { self.dice.below(3 * client.job.writes) };
-        let (first, rounds) =
-            (self.dice.below(1 << 48), Vec::from_iter(client.world.last_committed().map(|it| it.round)));
+        let (first, rounds) = (
+            self.dice.below(1 << 48),
+            Vec::from_iter(
+                client.world.last_committed().map(|it| it.round).filter(|it| it.0 > self.lost_until),
+            ),
+        );
         let bytes = Vec::from_iter((first..first + count).flat_map(u64::to_ne_bytes));
         (self.calls, self.round, self.saved_step) = (self.calls + 1, self.round + 1, number);
         let made = json!({"call": self.calls, "step": number, "as": self.round, "hot": Step::new(client.job, number).hot_owner});
@@ -404,6 +411,9 @@ impl Rounds<'_> {
                 if format!("{its} {others}").contains("close") =>
             {
                 client.closing.store(true, Relaxed);
+            }
+            Fault::BadInput { what, .. } if what.to_string().contains("block is lost") => {
+                self.lost_until = round.0
             }
             Fault::HistoryLost { .. } => self.step = last.map_or(0, |(_, tag)| tag),
             // A rank that lags must not rest, or it would hold up the others.

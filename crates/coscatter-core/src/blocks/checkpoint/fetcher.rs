@@ -123,7 +123,9 @@ impl Fetcher {
             let wait = if health == Health::Well { HEDGE } else { GAP };
             is_coming |=
                 matches!(*state, State::Asked(at, _) if may_answer(mail, *holder, at.max(served_at) + wait));
-            (best, progress_at) = (best.into_iter().chain([health]).min(), progress_at.max(served_at));
+            // One that is fetching the block has it no sooner than some other is in reach.
+            let standing = (matches!(state, State::Refused(_, Lack::Fetching)), health);
+            (best, progress_at) = (best.into_iter().chain([standing]).min(), progress_at.max(served_at));
         }
         if now > progress_at.max(self.warned_at).saturating_add(self.patience) {
             let ranks = name_ranks(&Vec::from_iter(want.holders.iter().map(|(holder, _)| *holder)));
@@ -132,7 +134,7 @@ impl Fetcher {
         }
         match best {
             None => self.fail(key, Failure::Lost),
-            Some(best) if asker != Asker::Repair && best >= Health::Silent => {
+            Some((_, best)) if asker != Asker::Repair && best >= Health::Silent => {
                 self.fail(key, Failure::Unavailable)
             }
             Some(_) => _ = self.wake_at.get_or_insert(now + GAP),
