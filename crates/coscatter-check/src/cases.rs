@@ -7,6 +7,7 @@ use crate::finding::Finding::{
 use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
+use crate::resize;
 use crate::search::{Report, explore};
 use std::fmt;
 
@@ -27,13 +28,19 @@ enum Expect {
     Counterexample(Finding),
 }
 
+#[derive(Clone, Copy)]
+enum Model {
+    Commit(Bounds),
+    Resize(resize::Bounds),
+}
+
 /// One search.
 pub struct Case {
     /// The claim that it bears on.
     pub claim: &'static str,
     /// How long it takes.
     pub size: Size,
-    bounds: Bounds,
+    model: Model,
     expect: Expect,
 }
 
@@ -44,7 +51,10 @@ impl Case {
             Expect::Exactly(..) => None,
             Expect::Counterexample(finding) => Some(finding),
         };
-        explore(&self.bounds, goal, threads)
+        match &self.model {
+            Model::Commit(bounds) => explore(bounds, goal, threads),
+            Model::Resize(bounds) => resize::explore(bounds, goal),
+        }
     }
 
     /// Whether the search has found what it must, and nothing that it must not.
@@ -61,16 +71,31 @@ impl Case {
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}", self.claim, self.bounds)
+        match &self.model {
+            Model::Commit(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
+        }
     }
 }
 
 /// Every case, by claim.
 pub fn cases() -> Vec<Case> {
-    [tolerated(), handover(), failing(), mended(), lost(), bare(), gathers(), old(), snapshots(), flawed()]
-        .into_iter()
-        .flatten()
-        .collect()
+    [
+        tolerated(),
+        handover(),
+        failing(),
+        mended(),
+        lost(),
+        bare(),
+        gathers(),
+        old(),
+        snapshots(),
+        flawed(),
+        resized(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
 }
 
 /// Voters, restarts, proposals and elections. It takes three proposals to reuse a number: two failures
@@ -88,12 +113,17 @@ fn exhaustive(
 ) -> Vec<Case> {
     let sized = small.iter().map(|it| (Size::Small, it)).chain(large.iter().map(|it| (Size::Large, it)));
     sized
-        .map(|(size, &bounds)| Case { claim, size, bounds, expect: Expect::Exactly(findings, paths) })
+        .map(|(size, &bounds)| Case {
+            claim,
+            size,
+            model: Model::Commit(bounds),
+            expect: Expect::Exactly(findings, paths),
+        })
         .collect()
 }
 
 fn counterexample(claim: &'static str, bounds: Bounds, finding: Finding) -> Case {
-    Case { claim, size: Size::Small, bounds, expect: Expect::Counterexample(finding) }
+    Case { claim, size: Size::Small, model: Model::Commit(bounds), expect: Expect::Counterexample(finding) }
 }
 
 /// Within the tolerance nothing goes wrong at all, in recoveries under seal.
@@ -280,4 +310,38 @@ fn flawed() -> Vec<Case> {
     let hasty = RUN(1, 3, 1, 0).with_non_voter().with_flaw(Flaw::HastyHandover);
     cases.push(Case { size: Size::Large, ..counterexample("flawed", hasty, Stop) });
     cases
+}
+
+/// With a strict majority of the last voters' stores, all of them written, and joint majorities meanwhile, rival resizes never both go on and lose no commit.
+fn resized() -> Vec<Case> {
+    use resize::Flaw::{HalfSuffices, NoJointMajority, UnwrittenAnnex, WitnessSuffices};
+    let run = |ranks, stores, sizes, starts, votes| resize::Bounds {
+        ranks,
+        stores,
+        sizes,
+        starts,
+        votes,
+        flaw: None,
+    };
+    let case = |size, bounds, expect| Case { claim: "resized", size, model: Model::Resize(bounds), expect };
+    let (shrinks, grows): (&[Path], &[Path]) =
+        (&[Path::Shrunk, Path::HalfSaved], &[Path::Grown, Path::HalfSaved]);
+    let sound = [
+        (Size::Small, run(3, 3, &[1, 2, 3], 2, 2), shrinks),
+        (Size::Small, run(2, 4, &[1, 2, 3], 2, 2), grows),
+        (Size::Large, run(4, 4, &[2], 2, 3), shrinks),
+        (Size::Large, run(3, 3, &[1], 3, 2), shrinks),
+        (Size::Large, run(2, 3, &[1, 2, 3], 3, 2), grows),
+    ];
+    let sound = sound.map(|(size, bounds, paths)| case(size, bounds, Expect::Exactly(&[], paths)));
+    let flawed = [
+        (HalfSuffices, run(2, 2, &[1], 2, 2)),
+        (WitnessSuffices, run(3, 3, &[1], 2, 2)),
+        (UnwrittenAnnex, run(3, 3, &[1], 2, 2)),
+        (NoJointMajority, run(3, 3, &[1], 3, 2)),
+    ];
+    let flawed = flawed.map(|(flaw, bounds)| {
+        case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))
+    });
+    sound.into_iter().chain(flawed).collect()
 }

@@ -3,7 +3,7 @@
 //! Every decision about a commit state is taken by the production code, which `real` calls. The rest is
 //! abstracted: `coordinator` is the votes and the majority log, `recovery` and `handover` the two ways to begin
 //! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
-//! allows more. journal/recovery.md says what is left out.
+//! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of a rule that the library does not have yet.
 
 mod bounds;
 mod cases;
@@ -14,6 +14,7 @@ mod handover;
 mod path;
 mod real;
 mod recovery;
+mod resize;
 mod restart;
 mod search;
 mod snapshot;

@@ -26,6 +26,12 @@ pub enum Path {
     Unsaved,
     /// A recovery takes over a disk failure that somebody heard, and that no log has.
     HeardOnly,
+    /// An epoch of fewer ranks than the first commits.
+    Shrunk,
+    /// One of more does.
+    Grown,
+    /// An epoch commits after a start that ended between its saves.
+    HalfSaved,
 }
 
 pub(crate) fn paths(before: &State, step: Step, after: &State, reached: &mut impl FnMut(Path)) {

@@ -61,3 +61,8 @@ fn a_snapshot_on_which_a_program_was_started_can_stop_the_job_but_drops_no_commi
 fn each_flaw_gives_a_counterexample() {
     check("flawed");
 }
+
+#[test]
+fn of_two_rival_resizes_at_most_one_goes_on_unless_the_rule_has_a_flaw() {
+    check("resized");
+}

@@ -1,0 +1,305 @@
+//! A model of resuming on another number of ranks, where stores are apart from ranks. The library cannot do that yet,
+//! so here the rule is the model's own: [`Job::adopt`].
+//!
+//! A start takes any stores for its ranks, and *annexes* any others. Their locks fence whoever had them. It saves its
+//! promise in each, then its epoch in each, one at a time, and only then serves. A start that takes no further step
+//! has crashed, or is cut off. A commit needs the yes of all of an epoch's ranks, and then the logs of most.
+//!
+//! Assumed: a start that may not resize, and lacks a voter's store, is right that this store is lost. All ranks are voters.
+
+use crate::finding::Finding;
+use crate::path::Path;
+use crate::search::Report;
+use std::collections::{BTreeMap, HashSet};
+use std::fmt;
+
+const MOST_STORES: usize = 5;
+const MOST_EPOCHS: usize = 4;
+
+/// A set of stores, a bit for each.
+type Stores = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Flaw {
+    /// Half of the last voters' stores will do for a resize, as they do for a restart.
+    HalfSuffices,
+    /// So will one surviving rank that knows of no open vote.
+    WitnessSuffices,
+    /// Annexed stores are read, and not written.
+    UnwrittenAnnex,
+    /// An epoch that some stores have saved, and that may never have begun, needs only its own voters.
+    NoJointMajority,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds {
+    /// The ranks of the first epoch. The other stores are empty.
+    pub ranks: u32,
+    pub stores: u32,
+    /// The numbers of ranks that a later start may have.
+    pub sizes: &'static [u32],
+    pub starts: usize,
+    pub votes: u8,
+    pub flaw: Option<Flaw>,
+}
+
+impl fmt::Display for Bounds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Bounds { ranks, stores, sizes, starts, votes, flaw } = self;
+        write!(f, "{ranks} ranks to {sizes:?} on {stores} stores, {starts} starts, {votes} rounds")?;
+        flaw.map_or(Ok(()), |flaw| write!(f, ", {flaw:?}"))
+    }
+}
+
+/// Commits as digits in base 8, the newest last. Each is one more than the place of its epoch.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Log(u16);
+
+impl Log {
+    fn extends(self, earlier: Log) -> bool {
+        (0..16).step_by(3).any(|bits| self.0 >> bits == earlier.0)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Store {
+    promised: u8,
+    /// The places of the last epoch that it has saved, and of the one whose process has its lock.
+    epoch: Option<u8>,
+    holder: Option<u8>,
+    log: Log,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Epoch {
+    number: u8,
+    ranks: Stores,
+    /// The places of the epochs whose majorities count too, until this one has been saved everywhere: joint consensus.
+    joint: u8,
+    unpromised: Stores,
+    uninstalled: Stores,
+    first: Log,
+    decided: Log,
+    /// The stores that have logged the next commit, once all ranks have voted for it.
+    logged: Option<Stores>,
+}
+
+impl Epoch {
+    /// A real store can only learn later that all have saved it, so this allows more.
+    fn still_joint(&self) -> u8 {
+        if self.uninstalled == 0 { 0 } else { self.joint }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Start { ranks: Stores, annexed: Stores, may_resize: bool },
+    Save { epoch: u8, store: u8 },
+    Vote { epoch: u8 },
+    Append { epoch: u8, store: u8 },
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Job {
+    stores: [Store; MOST_STORES],
+    epochs: [Epoch; MOST_EPOCHS],
+    starts: u8,
+    votes: u8,
+}
+
+fn members(stores: Stores) -> impl Iterator<Item = u8> {
+    (0..MOST_STORES as u8).filter(move |store| stores >> store & 1 == 1)
+}
+
+impl Job {
+    fn new(bounds: &Bounds) -> Job {
+        let mut job = Job::default();
+        job.epochs[0] = Epoch { number: 1, ranks: (1 << bounds.ranks) - 1, ..Epoch::default() };
+        job.stores[..bounds.ranks as usize].fill(Store {
+            promised: 1,
+            epoch: Some(0),
+            holder: Some(0),
+            log: Log(0),
+        });
+        job
+    }
+
+    fn among(&self, stores: Stores, is_so: impl Fn(&Store) -> bool) -> Stores {
+        members(stores).filter(|&it| is_so(&self.stores[usize::from(it)])).map(|it| 1 << it).sum()
+    }
+
+    /// The place of the newest epoch that any of these stores has saved.
+    fn last_epoch(&self, stores: Stores) -> Option<u8> {
+        let saved = members(stores).filter_map(|it| self.stores[usize::from(it)].epoch);
+        saved.max_by_key(|&place| self.epochs[usize::from(place)].number)
+    }
+
+    /// The log that a start of so many ranks takes over from the stores that it holds, unless it must stop.
+    fn adopt(&self, bounds: &Bounds, (held, size): (Stores, u32), may_resize: bool) -> Option<Log> {
+        let all = || members(held).map(|it| &self.stores[usize::from(it)]);
+        let place = self.last_epoch(held)?;
+        let last = &self.epochs[usize::from(place)];
+        let here = self.among(held & last.ranks, |store| store.promised >= last.number).count_ones();
+        let is_lost = |store: &Store| store.promised <= last.number;
+        let missing = last.ranks & !held;
+        if !may_resize && (size != last.ranks.count_ones() || self.among(missing, is_lost) != missing) {
+            return None;
+        }
+        let has_most = |it: &Epoch| {
+            2 * self.among(held & it.ranks, |store| store.promised >= it.number).count_ones()
+                > it.ranks.count_ones()
+        };
+        let is_joint = members(last.still_joint()).all(|it| has_most(&self.epochs[usize::from(it)]));
+        if !is_joint && bounds.flaw != Some(Flaw::NoJointMajority) {
+            return None;
+        }
+        let allows = |flaw| !may_resize || bounds.flaw == Some(flaw);
+        let has_witness = last.uninstalled == 0
+            && last.logged.is_none()
+            && self.among(held & last.ranks, |it| it.holder == Some(place)) != 0;
+        if 2 * here + u32::from(allows(Flaw::HalfSuffices)) > last.ranks.count_ones() {
+            all().filter(|store| store.epoch == Some(place)).map(|store| store.log).max()
+        } else {
+            (has_witness && allows(Flaw::WitnessSuffices)).then_some(last.decided)
+        }
+    }
+
+    fn steps(&self, bounds: &Bounds) -> Vec<Step> {
+        let mut steps = Vec::new();
+        let usable = self.among((1 << bounds.stores) - 1, |store| store.promised != u8::MAX);
+        let subsets = |of: Stores| (0..=of).filter(move |it| it & !of == 0);
+        let sizes = if usize::from(self.starts) < bounds.starts { bounds.sizes } else { &[] };
+        for ranks in subsets(usable).filter(|it| sizes.contains(&it.count_ones())) {
+            steps.push(Step::Start { ranks, annexed: 0, may_resize: false });
+            let others = self.among(usable & !ranks, |store| store.promised > 0);
+            steps.extend(subsets(others).map(|annexed| Step::Start { ranks, annexed, may_resize: true }));
+        }
+        for (epoch, it) in (0..=self.starts).zip(&self.epochs) {
+            let held = |stores| self.among(stores, |store| store.holder == Some(epoch));
+            let unsaved = if it.unpromised != 0 { it.unpromised } else { it.uninstalled };
+            match it.logged {
+                _ if unsaved != 0 => {
+                    steps.extend(members(held(unsaved)).map(|store| Step::Save { epoch, store }))
+                }
+                Some(logged) => {
+                    steps.extend(members(held(it.ranks & !logged)).map(|store| Step::Append { epoch, store }))
+                }
+                None => steps.extend(
+                    (held(it.ranks) == it.ranks && self.votes < bounds.votes).then_some(Step::Vote { epoch }),
+                ),
+            }
+        }
+        steps
+    }
+
+    /// None for a start that stops, with nothing changed.
+    fn after(mut self, bounds: &Bounds, step: Step) -> Option<Job> {
+        match step {
+            Step::Start { ranks, annexed, may_resize } => self.start(bounds, [ranks, annexed], may_resize)?,
+            Step::Save { epoch, store } => {
+                let (it, saved) =
+                    (&mut self.epochs[usize::from(epoch)], &mut self.stores[usize::from(store)]);
+                if it.unpromised != 0 {
+                    (it.unpromised, saved.promised) = (it.unpromised & !(1 << store), it.number);
+                } else {
+                    (it.uninstalled, saved.epoch, saved.log) =
+                        (it.uninstalled & !(1 << store), Some(epoch), it.first);
+                }
+            }
+            Step::Vote { epoch } => {
+                (self.epochs[usize::from(epoch)].logged, self.votes) = (Some(0), self.votes + 1)
+            }
+            Step::Append { epoch, store } => {
+                let it = &mut self.epochs[usize::from(epoch)];
+                let (log, logged) = (Log(it.decided.0 << 3 | u16::from(epoch + 1)), it.logged? | 1 << store);
+                (self.stores[usize::from(store)].log, it.logged) = (log, Some(logged));
+                if 2 * logged.count_ones() > it.ranks.count_ones() {
+                    (it.decided, it.logged) = (log, None);
+                }
+            }
+        }
+        Some(self)
+    }
+
+    fn start(&mut self, bounds: &Bounds, [ranks, annexed]: [Stores; 2], may_resize: bool) -> Option<()> {
+        let held = ranks | annexed;
+        let first = self.adopt(bounds, (held, ranks.count_ones()), may_resize)?;
+        let all = || members(held).map(|it| self.stores[usize::from(it)]);
+        let place = self.last_epoch(held)?;
+        let last = self.epochs[usize::from(place)];
+        let number = all().map(|store| store.promised).max()? + 1;
+        for lost in members(last.ranks & !held).filter(|_| !may_resize) {
+            self.stores[usize::from(lost)] = Store { promised: u8::MAX, ..Store::default() };
+        }
+        self.starts += 1;
+        members(held).for_each(|it| self.stores[usize::from(it)].holder = Some(self.starts));
+        let unsaved = if bounds.flaw == Some(Flaw::UnwrittenAnnex) { ranks } else { held };
+        self.epochs[usize::from(self.starts)] = Epoch {
+            number,
+            ranks,
+            joint: last.still_joint() | u8::from(may_resize) << place,
+            unpromised: unsaved,
+            uninstalled: unsaved,
+            first,
+            decided: first,
+            logged: None,
+        };
+        Some(())
+    }
+
+    /// Two epochs have each committed what the other lacks, or else a later one has begun without a commit.
+    fn finding(&self) -> Option<Finding> {
+        let begun = || {
+            self.epochs[..=usize::from(self.starts)].iter().enumerate().filter(|(_, it)| it.uninstalled == 0)
+        };
+        let pairs = begun().flat_map(|earlier| begun().map(move |later| (earlier, later)));
+        let ordered = pairs.filter(|((a, earlier), (b, later))| a != b && earlier.number <= later.number);
+        let judge = |((_, earlier), (_, later)): ((_, &Epoch), (_, &Epoch))| {
+            let is_dropped = !later.decided.extends(earlier.decided);
+            is_dropped.then_some(if earlier.decided.extends(later.decided) {
+                Finding::LostCommit
+            } else {
+                Finding::Split
+            })
+        };
+        ordered.filter_map(judge).max()
+    }
+
+    /// What it shows that the newest epoch has committed.
+    fn paths(&self) -> impl Iterator<Item = Path> {
+        let (earlier, newest) =
+            (&self.epochs[..usize::from(self.starts)], &self.epochs[usize::from(self.starts)]);
+        let [before, size] = [&self.epochs[0], newest].map(|epoch| epoch.ranks.count_ones());
+        let is_half_saved = earlier.iter().any(|it| it.unpromised == 0 && it.uninstalled != 0);
+        let all =
+            [(Path::Shrunk, size < before), (Path::Grown, size > before), (Path::HalfSaved, is_half_saved)];
+        all.into_iter()
+            .filter(|(_, is_taken)| *is_taken && newest.decided != newest.first)
+            .map(|(path, _)| path)
+    }
+}
+
+/// Visits every state, breadth first, or until `goal` is found.
+pub(crate) fn explore(bounds: &Bounds, goal: Option<Finding>) -> Report {
+    let mut report = Report { states: 0, findings: BTreeMap::new(), reached: BTreeMap::new() };
+    // Each state with the place of the one before it, and the step between them.
+    let mut visits: Vec<(Job, Option<(usize, Step)>)> = vec![(Job::new(bounds), None)];
+    let mut seen = HashSet::new();
+    while let Some(&(job, trail)) =
+        visits.get(report.states).filter(|_| goal.is_none_or(|it| !report.findings.contains_key(&it)))
+    {
+        job.paths().for_each(|path| *report.reached.entry(path).or_default() += 1);
+        if let Some(finding) = job.finding() {
+            let backwards = std::iter::successors(trail, |(before, _)| visits[*before].1);
+            let tell =
+                || Vec::from_iter(backwards).iter().rev().map(|(_, step)| format!("{step:?}")).collect();
+            report.findings.entry(finding).or_insert_with(tell);
+        }
+        for step in job.steps(bounds) {
+            let next = job.after(bounds, step).filter(|next| seen.insert(*next));
+            visits.extend(next.map(|next| (next, Some((report.states, step)))));
+        }
+        report.states += 1;
+    }
+    report
+}
