@@ -119,6 +119,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [observing](observing.md) | How does a user learn whom a job waits for? |
 | [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
+| [checkpoint-repair](checkpoint-repair.md) | When does a replacement get a checkpoint back? |
 | [index-tuples](index-tuples.md) | Does a Python tuple hold cells or axes? |
 | [callers-stack](callers-stack.md) | How can a caller do the engine's work if nobody knows where its stack ends? |
 | [unloaded-heap](unloaded-heap.md) | What does a plugin leave behind when it is unloaded? |
@@ -129,6 +130,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 
 | page | question |
 |---|---|
+| [resize-model](resize-model.md) | By what rule may a job resume on another number of ranks? |
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [fresh-pages](fresh-pages.md) | Which pages does a steady job touch for the first time, or again? |
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |

@@ -338,7 +338,7 @@ fn resized() -> Vec<Case> {
         (HalfSuffices, run(2, 2, &[1], 2, 2)),
         (WitnessSuffices, run(3, 3, &[1], 2, 2)),
         (UnwrittenAnnex, run(3, 3, &[1], 2, 2)),
-        (NoJointMajority, run(3, 3, &[1], 3, 2)),
+        (NoJointMajority, run(1, 2, &[1], 3, 2)),
     ];
     let flawed = flawed.map(|(flaw, bounds)| {
         case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))

@@ -81,11 +81,7 @@ impl Umpire {
             // Reads need not succeed while TCP is still backing off from a healed cut.
             Phase::Recovering(_) if job.agenda.now <= job.net.settled_at => self.phase,
             // A checkpoint gets its copies back while rounds go on.
-            Phase::Recovering(_)
-                if newest.len() > 1 && job.checkpoint_copies().iter().any(|it| it.1 == 1) =>
-            {
-                self.phase
-            }
+            Phase::Recovering(_) if job.is_repairing_checkpoint() => self.phase,
             // Promise 11 is that older incarnations stop.
             Phase::Recovering(enough) if job.judge.recoveries >= enough && job.superseded().is_empty() => {
                 audit(job, &newest)?;

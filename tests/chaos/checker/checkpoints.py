@@ -104,6 +104,16 @@ def was_lost_before_its_repair(history, number, owner, time):
     return False
 
 
+def awaits_its_repair(history, owner, time):
+    """Whether one holder had said that it was short of copies, and a fault was at work on the other."""
+    for one, other in itertools.permutations((owner, history.hosts.partner(owner))):
+        said = [it["short"] for process in history.by_rank[one] for it in process.events["copies"] if it["t"] < time]
+        faults = [fault for it in history.episodes_between(time, time) for fault in it.faults]
+        if said[-1:] == [True] and any(other in fault["ranks"] for fault in faults):
+            return True
+    return False
+
+
 def copies_come_back_soon(history):
     """A rank stays short of a block that is lost, until the next checkpoint."""
     losses = [
@@ -130,6 +140,8 @@ def restores_give_what_the_ranks_saved(history):
                 history, number, got["owner"], got["t"]
             ):
                 history.counts["restores lost with a second disk, before the repair"] += 1
+                continue
+            if got.get("error") == "Unavailable" and awaits_its_repair(history, got["owner"], got["t"]):
                 continue
             yield from errors_are_justified(history, [(process, number, got["began"], got)])
             if (

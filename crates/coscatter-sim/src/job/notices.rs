@@ -14,7 +14,7 @@ use std::sync::Arc;
 impl Job {
     pub(super) fn notice(&mut self, pid: Pid, notice: Notice) -> Result<()> {
         self.say(1, || format!("{} {}", self.name(pid), summarise(&notice)));
-        if matches!(notice, Notice::Roster(_) | Notice::Answer(_, Answer::Lost(_))) {
+        if matches!(notice, Notice::Roster(_) | Notice::Answer(_, Answer::Lost(_) | Answer::Unavailable(_))) {
             self.note_vanished_blocks();
         }
         let (process, now) = (&mut self.processes[pid], self.agenda.now);

@@ -22,6 +22,8 @@ pub struct Checkpoints {
     pub taken: Vec<Taken>,
     /// The blocks that faults have at some time left on no rank's disk.
     pub vanished: BTreeSet<BlockId>,
+    /// Those whose second copy is still being fetched. One more fault puts them out of reach.
+    pub short: BTreeSet<BlockId>,
     /// How many records restores have been given.
     pub restored: u64,
 }
@@ -113,7 +115,7 @@ impl Judge {
                     || self.checkpoint_at(Round(u64::MAX)).is_some_and(|last| last.round > id.round)
             }
             Answer::Lost(_) => self.checkpoints.vanished.contains(&id) || self.losses.may_have_lost(id),
-            Answer::Unavailable(_) => self.is_closed || !must_reach,
+            Answer::Unavailable(_) => self.is_closed || !must_reach || self.checkpoints.short.contains(&id),
             _ => false,
         };
         ensure!(is_excused, "promise 27: a restore from {id:?} was answered with {answer:?}");
