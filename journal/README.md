@@ -67,6 +67,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [callers-output](callers-output.md) | When is the array that a caller supplies for its block written? |
 | [reads](reads.md) | Why did a long `read` take several times as long as a request and reply in MPI? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
+| [integer-limbs](integer-limbs.md) | How can an exact sum cost one addition, and should a merger let records wait? |
 | [operations](operations.md) | How do minloc and complex sums fit entries of one word? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |
 

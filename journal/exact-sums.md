@@ -1,5 +1,7 @@
 # Exact sums: a list, then pairs of doubles, then limbs
 
+[Two integer limbs](integer-limbs.md) have since replaced the list and the pairs. What this page calls limbs is now called planes.
+
 **A tile's writes wait in a list while they are few, go to a pair of doubles for each slot when they are many,
 and to planes of integer digits if their exponents lie too far apart for pairs.** No rank needs to agree on a scale.
 
