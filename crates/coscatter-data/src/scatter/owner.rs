@@ -13,6 +13,7 @@ use crate::flow::tally::{Step, Tally};
 use crate::plan::Bucket;
 use bytes::Bytes;
 use coscatter_base::{Durability, Malformed, Rank};
+use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -202,6 +203,8 @@ impl Owner {
             piece.encode(context.spec.ty, &self.part, &mut self.encoded);
             // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
             for keeper in context.keepers(owner) {
+                // One turn can finish many buckets, whose pieces are more than it has room set aside for.
+                Allowance::take(self.encoded.len()).ok_or(ExchangeError::NoMemory(self.encoded.len()))?;
                 if keeper == context.me() {
                     let mut copy = outbox.buffers.take(self.encoded.len());
                     copy.extend_from_slice(&self.encoded);
