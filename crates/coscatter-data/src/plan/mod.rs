@@ -13,6 +13,7 @@ mod deal;
 mod dealt;
 mod estimates;
 mod exponents;
+mod lane;
 mod loads;
 mod moves;
 mod phase;
@@ -26,6 +27,7 @@ mod tiling;
 mod weights;
 
 pub use exponents::Exponents;
+pub use lane::Lane;
 pub use moves::{Plan, Reuse};
 pub use routes::{Bucket, FEWEST_SLOTS, Routes};
 pub use sample::{Sample, Sampler};

@@ -4,6 +4,7 @@
 //! left *after* combining. The ranks of a host share a hash, so their samples can be united exactly.
 //! Hosts don't, so their errors cancel.
 
+use super::lane::Lane;
 use coscatter_base::{Host, Round, mix};
 use serde::{Deserialize, Serialize};
 
@@ -17,11 +18,26 @@ const TOP_LEVEL: u8 = 48;
 /// No cell has this index, since a layout's cells are counted in 64 bits.
 const VACANT: u64 = u64::MAX;
 
-/// Only the high bits are used, and two rounds of multiplying are enough to hide a stride in those.
+/// The low and the high half of a cell's hash. Two rounds of multiplying are enough to hide a stride in its high bits.
+///
+/// The 64-bit products are made of 32-bit ones, of which AVX2 has eight at a time.
+#[inline(always)]
+fn hash_halves(cell: u64, salt: u64) -> [u32; 2] {
+    let halves = |number: u64| [number as u32, (number >> 32) as u32];
+    let times = |[low, high]: [u32; 2], by: u64| {
+        let [by_low, by_high] = halves(by);
+        let crossed = low.wrapping_mul(by_high).wrapping_add(high.wrapping_mul(by_low));
+        [low.wrapping_mul(by_low), crossed.wrapping_add(halves(u64::from(low) * u64::from(by_low))[1])]
+    };
+    let (cell, salt) = (halves(cell), halves(salt));
+    let [low, high] = times([cell[0] ^ salt[0], cell[1] ^ salt[1]], 0xbf58_476d_1ce4_e5b9);
+    times([low ^ high, high], 0x94d0_49bb_1331_11eb)
+}
+
 #[inline]
 fn hash(cell: u64, salt: u64) -> u64 {
-    let x = (cell ^ salt).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    (x ^ (x >> 32)).wrapping_mul(0x94d0_49bb_1331_11eb)
+    let [low, high] = hash_halves(cell, salt);
+    u64::from(high) << 32 | u64::from(low)
 }
 
 fn survives(hash: u64, level: u8) -> bool {
@@ -62,17 +78,23 @@ impl Sampler {
 
     /// Looks at some more cells.
     #[inline(always)]
-    pub fn add_all(&mut self, cells: &[u64]) {
-        for cells in cells.chunks(64) {
+    pub fn add_all<L: Lane>(&mut self, cells: &[L]) {
+        let (groups, rest) = cells.as_chunks::<32>();
+        for cells in groups {
             // Without a branch for each cell, so that it vectorises.
-            let (salt, level) = (self.salt, self.level);
-            let bit = |(at, &cell): (usize, &u64)| u64::from(survives(hash(cell, salt), level)) << at;
-            let mut survivors = cells.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
+            let (salt, most, mut hashes) = (self.salt, u32::MAX.unbounded_shr(self.level.into()), [0; 32]);
+            hashes.iter_mut().zip(cells).for_each(|(hash, &cell)| *hash = hash_halves(cell.into(), salt)[1]);
+            if hashes.iter().fold(u32::MAX, |least, &hash| least.min(hash)) > most {
+                continue;
+            }
+            let bit = |(at, &hash): (usize, &u32)| u32::from(hash <= most) << at;
+            let mut survivors = hashes.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
             while survivors != 0 {
-                self.keep(cells[survivors.trailing_zeros() as usize]);
+                self.keep(cells[survivors.trailing_zeros() as usize].into());
                 survivors &= survivors - 1;
             }
         }
+        rest.iter().for_each(|&cell| self.keep(cell.into()));
     }
 
     #[inline(never)]

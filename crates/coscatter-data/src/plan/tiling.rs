@@ -4,6 +4,7 @@
 //! value's *position* is its tile's number followed by the bits of its slot. A *sweep* is the same few tiles of every
 //! block, so it is one range of positions, and it loads the links as evenly as the whole round does.
 
+use super::lane::Lane;
 use coscatter_base::{Layout, Rank};
 use std::ops::Range;
 
@@ -121,80 +122,82 @@ impl Tiling {
         (Rank((tile % self.ranks()) as u32), (tile / self.ranks()) << self.shift | slot)
     }
 
+    /// Whether 32 bits can count all positions, and so all cells.
+    pub fn is_narrow(&self) -> bool {
+        self.positions(&(0..self.sweeps())).end <= u32::MAX.into()
+    }
+
     /// Gives each component of each cell its position. The cells must lie in the layout.
     #[inline(always)]
-    pub fn locate(&self, cells: &[u64], positions: &mut [u64]) {
-        let components = self.layout.components() as usize;
-        if let (Owners::Divided { block, reciprocal, shift }, 1) = (&self.owners, components) {
-            let times = |a: u64, b: u32| u64::from(a as u32) * u64::from(b);
-            let (ranks, slot_bits) = (self.ranks() as u32, self.shift);
-            for (position, &cell) in positions.iter_mut().zip(cells) {
-                let (owner, offset) = divide(cell, *block, *reciprocal, *shift);
-                let tile = times(offset >> slot_bits, ranks) + owner;
-                *position = tile << slot_bits | offset & ((1 << slot_bits) - 1);
-            }
-            return;
-        }
-        // Three simple loops, of which only a table's look-ups do not vectorise. Between them, an owner lies above an offset.
-        let offset_bits = (self.tiles_a_block << self.shift).next_power_of_two().ilog2();
-        let join = |(owner, offset): (u64, u64)| owner << offset_bits | (offset * components as u64);
-        let firsts = positions.iter_mut().zip(cells);
+    pub fn locate<L: Lane>(&self, cells: &[L], positions: &mut [L]) {
+        let (firsts, components) = (positions.iter_mut().zip(cells), self.layout.components());
         match self.owners {
             Owners::Divided { block, reciprocal, shift } => {
-                firsts.for_each(|(first, &cell)| *first = join(divide(cell, block, reciprocal, shift)))
+                let (ranks, slot_bits) = (L::from(self.ranks() as u32), self.shift);
+                let [slot_mask, tile_mask] = [(1 << slot_bits) - 1, u64::MAX << slot_bits].map(L::truncate);
+                for (first, &cell) in firsts {
+                    let (owner, offset) = divide(cell.into() as u32, block, reciprocal, shift);
+                    let offset = L::from(offset) * L::from(components);
+                    *first =
+                        (offset & tile_mask) * ranks + (L::from(owner) << slot_bits) + (offset & slot_mask);
+                }
             }
             Owners::Listed { ref first, shift } => {
                 let (owners, bounds) = (&first[..], self.layout.bounds());
                 for (first, &cell) in firsts {
-                    *first = join(look_up(cell, owners[(cell >> shift) as usize] as usize, bounds));
+                    let cell: u64 = cell.into();
+                    let (owner, offset) = look_up(cell, owners[(cell >> shift) as usize] as usize, bounds);
+                    *first = L::truncate(self.position(owner, offset * u64::from(components)));
                 }
             }
         }
+        let components = components as usize;
         let positions = &mut positions[..cells.len() * components];
         match components {
             1 => {}
-            2 => spread(positions, 2),
-            3 => spread(positions, 3),
-            4 => spread(positions, 4),
-            _ => spread(positions, components),
-        }
-        for joined in positions {
-            *joined =
-                self.position(Rank((*joined >> offset_bits) as u32), *joined & ((1 << offset_bits) - 1));
+            2 => self.spread(positions, 2),
+            3 => self.spread(positions, 3),
+            4 => self.spread(positions, 4),
+            _ => self.spread(positions, components),
         }
     }
-}
 
-/// Turns each of the first numbers into a run of `components` consecutive ones. A constant count is unrolled.
-#[inline(always)]
-fn spread(numbers: &mut [u64], components: usize) {
-    for at in (0..numbers.len() / components).rev() {
-        let first = numbers[at];
-        numbers[at * components..][..components]
-            .iter_mut()
-            .zip(0..)
-            .for_each(|(number, nth)| *number = first + nth);
+    /// Turns each of the first positions into those of a cell's `components`. A constant count is unrolled.
+    #[inline(always)]
+    fn spread<L: Lane>(&self, positions: &mut [L], components: usize) {
+        let (slots, others) = (self.slots() as u64, (self.ranks() - 1) << self.shift);
+        for at in (0..positions.len() / components).rev() {
+            let (first, cell) = (positions[at], &mut positions[at * components..][..components]);
+            cell.iter_mut().zip(0u32..).for_each(|(position, nth)| *position = first + L::from(nth));
+            let slot = first.into() & (slots - 1);
+            // The cell goes on in its block's next tile, which lies behind a tile of each other block.
+            if slot + components as u64 > slots {
+                std::hint::cold_path();
+                for (position, slot) in cell.iter_mut().zip(slot..) {
+                    *position = *position + L::truncate((slot >> self.shift) * others);
+                }
+            }
+        }
     }
 }
 
 /// The owner and the offset of a cell, which lies in the block of `owner` or a later one. It is rarely beyond the next.
 #[inline(always)]
-fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> (u64, u64) {
+fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> (Rank, u64) {
     owner += usize::from(cell >= bounds[owner + 1]);
     if cell >= bounds[owner + 1] {
         std::hint::cold_path();
         owner += bounds[owner + 1..].partition_point(|&end| end <= cell);
     }
-    (owner as u64, cell - bounds[owner])
+    (Rank(owner as u32), cell - bounds[owner])
 }
 
 /// The quotient and the remainder. The reciprocal is rounded down, so the first guess may be one short.
 #[inline(always)]
-fn divide(cell: u64, by: u32, reciprocal: u32, shift: u32) -> (u64, u64) {
-    let guess = (u64::from(cell as u32) * u64::from(reciprocal)) >> shift;
-    let rest = cell.wrapping_sub(u64::from(guess as u32) * u64::from(by));
-    let is_short = rest as i64 >= i64::from(by);
-    (guess + u64::from(is_short), if is_short { rest - u64::from(by) } else { rest })
+fn divide(cell: u32, by: u32, reciprocal: u32, shift: u32) -> (u32, u32) {
+    let guess = ((u64::from(cell) * u64::from(reciprocal)) >> 32) as u32 >> shift;
+    let rest = cell.wrapping_sub(guess.wrapping_mul(by));
+    (guess + u32::from(rest >= by), rest.min(rest.wrapping_sub(by)))
 }
 
 impl Owners {
@@ -202,8 +205,8 @@ impl Owners {
         let (cells, block) = (layout.cells(), layout.largest_block());
         let is_in_place = |rank: usize| layout.block(rank).start == (block * rank as u64).min(cells);
         if (1..1 << 32).contains(&cells) && (0..layout.ranks()).all(is_in_place) {
-            let shift = 32 + block.ilog2();
-            let reciprocal = ((1 << shift) / block).min(u32::MAX.into()) as u32;
+            let shift = block.ilog2();
+            let reciprocal = ((1 << (32 + shift)) / block).min(u32::MAX.into()) as u32;
             return Owners::Divided { block: block as u32, reciprocal, shift };
         }
         let shift = (cells / (TABLE_ENTRIES_A_RANK * layout.ranks().max(1) as u64)).max(1).ilog2();

@@ -1,19 +1,23 @@
 //! Reads a caller's writes, of whatever types, into batches of positions and words that fit the first-level cache.
 //!
+//! Every write is checked, hashed, located and filtered, in 32-bit [`Lane`]s unless the array is too large for them.
+//! Only the values that a pass keeps are widened to words.
+//!
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
 use super::checksum::Checksum;
+use super::filter::filter;
 use super::sieve::Sieve;
-use crate::combine::{Combiner, Element, FILTER_SLACK, filter};
-use crate::plan::{Exponents, Sampler, Tiling};
-use coscatter_base::{BadInput, Values, Writes};
-use coscatter_os::cpu::{self, Simd, convert};
+use crate::combine::Element;
+use crate::plan::{Exponents, Lane, Sampler, Tiling};
+use bytemuck::{cast_slice, cast_slice_mut};
+use coscatter_base::{BadInput, Cells, Layout, Values, Writes};
+use coscatter_os::cpu::{self, Simd};
 use std::ops::Range;
 
 pub(crate) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
-const BATCH: usize = 128;
-const ROOM: usize = MOST_COMPONENTS + FILTER_SLACK;
+const BATCH: usize = 256;
 
 /// What the first pass finds out for the plan.
 #[derive(Default)]
@@ -23,119 +27,199 @@ pub(super) struct Observer {
     pub exponents: Option<Exponents>,
 }
 
+/// Those who see every write of a pass, whatever its window.
+#[derive(Default)]
+pub(super) struct Onlookers<'a, 'b> {
+    pub checksum: Option<&'a mut Checksum>,
+    pub observer: Option<&'a mut Observer>,
+    /// A gather has one, and its words are places in the output.
+    pub sieve: Option<&'a mut Sieve<'b>>,
+}
+
+/// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
 #[repr(C, align(64))]
 pub(super) struct Batch {
-    cells: [u64; BATCH + FILTER_SLACK],
-    positions: [u64; ROOM],
-    words: [u64; ROOM],
+    cells: [u64; BATCH],
+    positions: [u64; MOST_COMPONENTS],
+    words: [u64; MOST_COMPONENTS],
+    /// Where the entries that passed the filter were among the values read.
+    places: [u32; MOST_COMPONENTS],
     /// The entries that have not been taken.
     left: Range<usize>,
 }
 
 impl Batch {
     pub fn new() -> Box<Batch> {
-        Box::new(Batch { cells: [0; _], positions: [0; ROOM], words: [0; ROOM], left: 0..0 })
+        Box::new(Batch { cells: [0; _], positions: [0; _], words: [0; _], places: [0; _], left: 0..0 })
     }
 
     pub fn is_empty(&self) -> bool {
         self.left.is_empty()
     }
 
-    pub fn len(&self) -> usize {
-        self.left.len()
-    }
-
     /// Offers the positions and words to `take`, which says how many it took.
     #[inline(always)]
-    pub fn offer(&mut self, take: impl FnOnce(&[u64], &[u64]) -> usize) {
-        self.left.start += take(&self.positions[self.left.clone()], &self.words[self.left.clone()]);
+    pub fn offer<L: Lane>(&mut self, take: impl FnOnce(&[L], &[u64]) -> usize) -> usize {
+        let taken = take(&cast_slice(&self.positions)[self.left.clone()], &self.words[self.left.clone()]);
+        self.left.start += taken;
+        taken
     }
 
-    /// Replaces the batch with the writes from `first` on, and says how many of them it read.
+    /// Reads some writes from `first` on, of which there must be one, and says how many.
     ///
-    /// The combiner takes some, and its sums go before any further writes. None once both are at an end.
+    /// The batch is replaced with their entries, or with those in the `window`.
     #[inline(always)]
-    pub fn read(
+    pub fn read<L: Lane>(
         &mut self,
-        (writes, first, is_last_chunk): (&Writes, usize, bool),
-        (simd, tiling, combiner): (Simd, &Tiling, &mut Combiner),
-        (observer, sieve): (Option<&mut Observer>, Option<&mut Sieve>),
-    ) -> Result<Option<usize>, BadInput> {
-        let has_ended = first == tiling.layout().count(writes.cells);
-        if has_ended && is_last_chunk {
-            combiner.close();
-        }
-        let (read, count) = match combiner.give(simd, &mut self.cells, &mut self.words) {
-            Some(count) => (0, count),
-            None if has_ended => return Ok(None),
-            None => {
-                let read = self.load(writes, first, tiling)?;
-                match sieve {
-                    Some(sieve) => (read, sieve.take(first, &mut self.cells[..read], &mut self.words)),
-                    None => (read, combiner.take(simd, &mut self.cells[..read], &mut self.words[..read])),
-                }
-            }
-        };
-        self.left = 0..count * tiling.layout().components() as usize;
-        let (cells, words) = (&self.cells[..count], &self.words[self.left.clone()]);
-        if let Some(Observer { sampler, exponents }) = observer {
-            if let Some(sampler) = sampler {
-                sampler.add_all(cells);
-            }
-            if let Some(exponents) = exponents {
-                exponents.add_all(words);
-            }
-        }
-        tiling.locate(cells, &mut self.positions[self.left.clone()]);
-        Ok(Some(read))
-    }
-
-    /// Checks and converts some writes, and says how many.
-    #[inline(always)]
-    fn load(&mut self, writes: &Writes, first: usize, tiling: &Tiling) -> Result<usize, BadInput> {
+        (writes, first): (&Writes, usize),
+        (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
+        Onlookers { checksum, observer, sieve }: &mut Onlookers,
+    ) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
         // A power of two leaves the vector loops no remainders.
         let count = (BATCH >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
-        let (cells, words) = (&mut self.cells[..count], &mut self.words[..count * components]);
-        layout.number(writes.cells, writes.first_index, first, cells)?;
-        let first = first * components;
-        match writes.values {
-            // A gather has none.
-            Values::U64([]) => {}
-            Values::F32(all) => convert(all, first, words, Element::to_word),
-            Values::F64(all) => convert(all, first, words, Element::to_word),
-            Values::I32(all) => convert(all, first, words, Element::to_word),
-            Values::I64(all) => convert(all, first, words, Element::to_word),
-            Values::U32(all) => convert(all, first, words, Element::to_word),
-            Values::U64(all) => convert(all, first, words, Element::to_word),
+        let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..count];
+        number(layout, (writes, first), cells, &mut self.words[..count])?;
+        let range = first * components..(first + count) * components;
+        let values = if sieve.is_some() { writes.values } else { part(writes.values, range.clone()) };
+        if let Some(checksum) = checksum {
+            checksum.add(cast_slice(cells), values.bytes());
+        }
+        if let Some(Observer { sampler: Some(sampler), .. }) = observer {
+            sampler.add_all(cells);
+        }
+        let positions = &mut cast_slice_mut(&mut self.positions)[..range.len()];
+        tiling.locate(cells, positions);
+        let (all, mut window) = (0..L::truncate(u64::MAX).into(), window);
+        if let Some(sieve) = sieve
+            && sieve.take(first, cells, positions)
+        {
+            window = window.or(Some(&all));
+        }
+        let places = match window {
+            Some(window) => {
+                let kept = filter(simd, positions, window, &mut self.places);
+                Some(&self.places[..kept])
+            }
+            None => None,
+        };
+        self.left = 0..places.map_or(range.len(), <[u32]>::len);
+        let words = &mut self.words[..range.len()];
+        let exponents = observer.as_mut().and_then(|observer| observer.exponents.as_mut());
+        if sieve.is_some() {
+            match places {
+                None => words.iter_mut().zip(range).for_each(|(word, at)| *word = at as u64),
+                Some(places) => words
+                    .iter_mut()
+                    .zip(places)
+                    .for_each(|(word, &at)| *word = range.start as u64 + u64::from(at)),
+            }
+            return Ok(count);
+        }
+        if exponents.is_some() || places.is_none() {
+            widen(values, None, words);
+        }
+        if let Some(exponents) = exponents {
+            exponents.add_all(words);
+        }
+        if places.is_some() {
+            widen(values, places, words);
         }
         Ok(count)
     }
 
-    /// Adds what has just been read to a pass's checksum.
-    #[inline(always)]
-    pub fn add_to(&self, checksum: &mut Checksum) {
-        checksum.add(&self.positions[self.left.clone()], &self.words[self.left.clone()]);
-    }
-
     /// Keeps the entries whose positions lie in `window`.
+    pub fn retain<L: Lane>(&mut self, window: &Range<u64>) {
+        let positions = &mut cast_slice_mut::<_, L>(&mut self.positions)[self.left.clone()];
+        let (kept, words) =
+            (filter(Simd::Plain, positions, window, &mut self.places), &mut self.words[self.left.start..]);
+        (0..kept).for_each(|at| words[at] = words[self.places[at] as usize]);
+        self.left.end = self.left.start + kept;
+    }
+}
+
+/// [`Layout::number`] into lanes. Flat indices of 32 bits stay so short, and any others go by way of `wide`.
+#[inline(always)]
+fn number<L: Lane>(
+    layout: &Layout,
+    (writes, first): (&Writes, usize),
+    cells: &mut [L],
+    wide: &mut [u64],
+) -> Result<(), BadInput> {
+    let short = match writes.cells {
+        _ if layout.is_grid() => None,
+        Cells::U32(all) => Some((all, 1u64 << 32)),
+        Cells::I32(all) => Some((cast_slice(all), 1 << 31)),
+        Cells::U64(_) | Cells::I64(_) => None,
+    };
+    if let Some((all, end)) = short {
+        cpu::prefetch_ahead(all, first..first + cells.len());
+        let (base, mut greatest) = (writes.first_index, 0);
+        for (cell, index) in cells.iter_mut().zip(&all[first..]) {
+            let number = index.wrapping_sub(base as u32);
+            (*cell, greatest) = (number.into(), number.max(greatest));
+        }
+        // An index that is negative or under the base has wrapped round to this limit or beyond.
+        if u64::from(greatest) < layout.cells().min(end.saturating_sub(base)) {
+            return Ok(());
+        }
+    }
+    layout.number(writes.cells, writes.first_index, first, wide)?;
+    cells.iter_mut().zip(wide).for_each(|(cell, wide)| *cell = L::truncate(*wide));
+    Ok(())
+}
+
+/// Some of the values. It starts to fetch later ones.
+#[inline(always)]
+fn part(values: Values, range: Range<usize>) -> Values {
     #[inline(always)]
-    pub fn retain(&mut self, simd: Simd, window: &Range<u64>) {
-        let (positions, words) = (&mut self.positions[self.left.start..], &mut self.words[self.left.start..]);
-        self.left.end = self.left.start + filter(simd, positions, words, self.left.len(), window);
+    fn of<T: Element>(all: &[T], range: Range<usize>) -> Values<'_> {
+        cpu::prefetch_ahead(all, range.clone());
+        T::values(&all[range])
+    }
+    match values {
+        Values::F32(all) => of(all, range),
+        Values::F64(all) => of(all, range),
+        Values::I32(all) => of(all, range),
+        Values::I64(all) => of(all, range),
+        Values::U32(all) => of(all, range),
+        Values::U64(all) => of(all, range),
+    }
+}
+
+/// Makes words of the values at some `places`, or of all.
+#[inline(always)]
+fn widen(values: Values, places: Option<&[u32]>, words: &mut [u64]) {
+    #[inline(always)]
+    fn of<T: Element>(all: &[T], places: Option<&[u32]>, words: &mut [u64]) {
+        match places {
+            None => words.iter_mut().zip(all).for_each(|(word, value)| *word = value.to_word()),
+            Some(places) => {
+                words.iter_mut().zip(places).for_each(|(word, &at)| *word = all[at as usize].to_word())
+            }
+        }
+    }
+    match values {
+        Values::F32(all) => of(all, places, words),
+        Values::F64(all) => of(all, places, words),
+        Values::I32(all) => of(all, places, words),
+        Values::I64(all) => of::<u64>(cast_slice(all), places, words),
+        Values::U32(all) => of(all, places, words),
+        Values::U64(all) => of(all, places, words),
     }
 }
 
 /// Shows `sampler` all the writes, in a pass of its own.
 pub(super) fn sample(writes: &Writes, tiling: &Tiling, mut sampler: Sampler) -> Result<Sampler, BadInput> {
-    let (mut batch, mut read) = (Batch::new(), 0);
+    let (layout, mut cells) = (tiling.layout(), [0; BATCH]);
     cpu::at_full_speed(
         #[inline(always)]
         move || {
-            while read < tiling.layout().count(writes.cells) {
-                let count = batch.load(writes, read, tiling)?;
-                sampler.add_all(&batch.cells[..count]);
-                read += count;
+            let count = layout.count(writes.cells);
+            for first in (0..count).step_by(BATCH) {
+                let cells = &mut cells[..BATCH.min(count - first)];
+                layout.number(writes.cells, writes.first_index, first, cells)?;
+                sampler.add_all(cells);
             }
             Ok(sampler)
         },

@@ -8,6 +8,7 @@
 mod buckets;
 mod checksum;
 mod early;
+mod filter;
 mod input;
 mod lender;
 mod order;
@@ -39,7 +40,6 @@ use super::flow::message::{Span, Stage};
 use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
 use super::flow::tally::{Step, Tally};
-use crate::combine::Combiner;
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
@@ -72,7 +72,7 @@ pub struct SourceReport {
 /// What a source leaves for that of the next round.
 #[derive(Default)]
 pub(crate) struct Kept {
-    buffers: (Vec<Buffer>, Combiner),
+    buffers: Vec<Buffer>,
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
@@ -390,11 +390,10 @@ impl Source {
 
     pub fn bytes(&self) -> usize {
         self.pool.bytes()
-            + if let Partitioner::Passes(it) = &self.partitioner { it.combiner.bytes() } else { 0 }
     }
 
-    pub fn end(self, kept: &mut Kept) {
-        (kept.buffers, kept.neighbourhood) = (self.partitioner.into_buffers(), self.neighbourhood);
+    pub fn end(mut self, kept: &mut Kept) {
+        (kept.buffers, kept.neighbourhood) = (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

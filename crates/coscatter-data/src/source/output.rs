@@ -13,7 +13,7 @@ use crate::flow::context::QUANTUM;
 use crate::flow::message::Extent;
 use crate::plan::Tiling;
 use coscatter_base::{JobConfig, Layout};
-use coscatter_os::cpu::{prefetch, with_simd};
+use coscatter_os::cpu::{at_full_speed, prefetch};
 
 /// A place in such a tile of the output fits an entry's slot, and the tile the second-level cache. An output of a few is written directly.
 const SHIFT: u32 = u16::BITS;
@@ -164,9 +164,9 @@ fn partition<const BYTES: usize>(
     (mut extent, last): (Extent, usize),
     table: &[[u8; BYTES]],
 ) -> Extent {
-    with_simd(
+    at_full_speed(
         #[inline(always)]
-        |simd| {
+        || {
             let (mut places, mut words, mut has_room) = ([0; BATCH], [0; BATCH], true);
             while extent.len > 0 && has_room {
                 let count = BATCH.min(extent.len as usize);
@@ -175,7 +175,7 @@ fn partition<const BYTES: usize>(
                 for ((place, value), entry) in places.iter_mut().zip(&mut words).zip(entries) {
                     (*place, *value) = (entry.word.min(last as u64), word(table, entry.slot));
                 }
-                let taken = radix.put(simd, pool, &places[..count], &words[..count]);
+                let taken = radix.put(pool, &places[..count], &words[..count]);
                 extent.split_off(taken as u32);
                 has_room = taken == count;
             }

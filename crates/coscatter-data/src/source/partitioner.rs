@@ -4,16 +4,13 @@ use super::order::Order;
 use super::passes::Passes;
 use super::radix::Buffer;
 use super::replay::Replay;
-use crate::combine::Combiner;
 use crate::flow::context::Context;
 use std::sync::Arc;
-
-type Spares = (Vec<Buffer>, Combiner);
 
 pub(super) enum Partitioner {
     Passes(Box<Passes>),
     /// With what passes keep from round to round.
-    Replay(Box<Replay>, Box<Spares>),
+    Replay(Box<Replay>, Vec<Buffer>),
 }
 
 impl Partitioner {
@@ -25,11 +22,11 @@ impl Partitioner {
         values: (usize, bool),
         pattern: Option<(Arc<Order>, bool)>,
         pool_entries: usize,
-        buffers: &mut Spares,
+        buffers: &mut Vec<Buffer>,
     ) -> (Partitioner, usize) {
         if let Some(pattern) = pattern {
             let (replay, page_entries) = Replay::new(context, pattern, pool_entries);
-            (Partitioner::Replay(Box::new(replay), Box::new(std::mem::take(buffers))), page_entries)
+            (Partitioner::Replay(Box::new(replay), std::mem::take(buffers)), page_entries)
         } else {
             let (passes, page_entries) = Passes::new(context, values, pool_entries, buffers);
             (Partitioner::Passes(Box::new(passes)), page_entries)
@@ -40,14 +37,7 @@ impl Partitioner {
     pub fn swap_buffers(&mut self, others: Vec<Buffer>) -> Vec<Buffer> {
         match self {
             Partitioner::Passes(passes) => passes.swap_buffers(others),
-            Partitioner::Replay(_, buffers) => std::mem::replace(&mut buffers.0, others),
-        }
-    }
-
-    pub fn into_buffers(self) -> Spares {
-        match self {
-            Partitioner::Passes(passes) => passes.into_buffers(),
-            Partitioner::Replay(_, buffers) => *buffers,
+            Partitioner::Replay(_, buffers) => std::mem::replace(buffers, others),
         }
     }
 

@@ -11,17 +11,17 @@
 //! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
 
 use super::checksum::Checksum;
-use super::input::{Batch, Observer};
+use super::input::{Batch, Observer, Onlookers};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::Refiner;
 use super::sieve::Sieve;
-use crate::combine::Combiner;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::Span;
-use coscatter_base::{BadInput, Input, Next, Op, Stats, Writes};
-use coscatter_os::cpu::{Simd, with_simd};
+use crate::plan::Lane;
+use coscatter_base::{BadInput, Input, Next, Stats, Writes};
+use coscatter_os::cpu::with_simd;
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
@@ -57,8 +57,6 @@ struct Pass {
     has_last_chunk: bool,
     /// The entries that have been put since pages were last given up.
     held: usize,
-    /// The entries, in any window, that the combiner has made of those writes.
-    seen: usize,
     /// Whether its last quantum ran out of pages.
     is_stalled: bool,
     /// Whether it is giving up its pages, and whether those are its last.
@@ -69,7 +67,6 @@ struct Pass {
 }
 
 pub(super) struct Passes {
-    pub combiner: Combiner,
     radix: Radix,
     refiner: Refiner,
     /// The most spans in a lot of coarse partitions.
@@ -78,9 +75,8 @@ pub(super) struct Passes {
     /// The most entries that a pass should expect, and the most sweeps that it can take.
     capacity: usize,
     widest: u32,
-    /// The entries that no pass has given up yet, of so many. The first pass shows how many the combiner leaves.
+    /// The entries that no pass has given up yet.
     left: usize,
-    values: usize,
     /// The values of the input. If they are made on demand, that is a guess until the first pass has ended.
     pub written: usize,
     is_on_demand: bool,
@@ -97,7 +93,7 @@ impl Passes {
         context: &Context,
         (values, is_on_demand): (usize, bool),
         pool_entries: usize,
-        (buffers, combiner): &mut (Vec<Buffer>, Combiner),
+        buffers: &mut Vec<Buffer>,
     ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.job_config.partition_bytes());
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
@@ -119,19 +115,7 @@ impl Passes {
             (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
         }
         let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
-        let buffer_bytes = buffers.len().max(widest as usize * sweep_partitions as usize) * PARTITION_BYTES;
         let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
-        // The combiner has what the buffers leave of their share, if the refiner needs none. Cached pages cost less than it does.
-        let (spec, layout) = (&context.spec, tiling.layout());
-        let is_float_sum =
-            !context.is_gather && spec.op == Op::Sum && spec.ty.is_float() && layout.components() == 1;
-        let home =
-            if is_float_sum && values > CACHED_VALUES { layout.block(context.me().index()) } else { 0..0 };
-        combiner.prepare(
-            tiling.slots(),
-            if radix.is_coarse() { 0 } else { table_bytes.saturating_sub(buffer_bytes) },
-            home,
-        );
         // A guess that is too low must not cut a full pool into so many pages that their lists exceed the budget.
         let paged = if is_on_demand { values.max(capacity) } else { values };
         let share = (paged as u64 / (u64::from(sweeps) * sweep_partitions))
@@ -139,7 +123,6 @@ impl Passes {
         let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
         let (batch, pass, left) = (Batch::new(), None, values);
         let passes = Passes {
-            combiner: std::mem::take(combiner),
             radix,
             refiner: Refiner::default(),
             most_spans,
@@ -147,7 +130,6 @@ impl Passes {
             capacity,
             widest,
             left,
-            values,
             written: values,
             is_on_demand,
             pass,
@@ -160,7 +142,7 @@ impl Passes {
 
     fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
-        let is_long = self.values > MOST_POOLS * self.capacity;
+        let is_long = self.written > MOST_POOLS * self.capacity;
         let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
         let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
         let streams = is_long || (self.is_on_demand && !overlaps && bands < passes(1.0));
@@ -173,9 +155,8 @@ impl Passes {
         };
         let window = start..start + width.min(self.widest);
         self.radix.begin(&window, |tile| context.reader(tile));
-        self.combiner.restart();
         self.count += 1;
-        let is_only = self.count == 1 && window.end == context.sweeps() && self.values <= self.capacity;
+        let is_only = self.count == 1 && window.end == context.sweeps() && self.written <= self.capacity;
         Pass {
             window,
             streams: streams && self.count > 1,
@@ -183,7 +164,6 @@ impl Passes {
             read: 0,
             has_last_chunk: !self.is_on_demand,
             held: 0,
-            seen: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
@@ -199,7 +179,7 @@ impl Passes {
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         let writes = &input.writes();
-        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
+        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.written > self.capacity;
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
             let staged = self.give_up(context, pool);
@@ -211,10 +191,8 @@ impl Passes {
         }
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, overlaps));
         let before = (pass.read, pass.held);
-        let has_read_all = with_simd(
-            #[inline(always)]
-            |simd| self.read((context, simd), (writes, observer, sieve), pool, &mut pass),
-        );
+        let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
+        let has_read_all = read(self, context, (writes, observer, sieve), pool, &mut pass);
         radix::finish_writing();
         let (has_used_up, has_read) =
             (has_read_all.map_err(|bad| bad.after(pass.earlier))?, pass.read != before.0);
@@ -227,9 +205,6 @@ impl Passes {
         let checksum = pass.checksum.map(|sum| (sum, pass.earlier + pass.read));
         if has_read_all && checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
             return Err(BadInput::Changed.into());
-        }
-        if has_read_all {
-            (self.left, self.values) = (self.left.min(pass.seen), pass.seen);
         }
         pass.has_ended = has_read_all && self.radix.close(pool);
         // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
@@ -270,51 +245,34 @@ impl Passes {
         if self.count == 1 {
             let expected = input.expected_values().filter(|_| next != Next::End).unwrap_or(0);
             self.written = expected.max(pass.earlier * layout.components() as usize);
-            (self.left, self.values) = (self.written, self.written);
+            self.left = self.written;
         }
         Ok(true)
     }
 
     /// True once all of the chunk in hand is in the partitions.
-    #[inline(always)]
-    fn read(
+    fn read<L: Lane>(
         &mut self,
-        (context, simd): (&Context, Simd),
-        (writes, mut observer, mut sieve): (&Writes, Option<&mut Observer>, Option<&mut Sieve>),
+        context: &Context,
+        (writes, observer, sieve): (&Writes, Option<&mut Observer>, Option<&mut Sieve>),
         pool: &mut Pool,
         pass: &mut Pass,
     ) -> Result<bool, BadInput> {
-        let tiling = &context.routes.tiling;
-        let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
-        let components = tiling.layout().components() as usize;
+        let (tiling, layout) = (&context.routes.tiling, context.routes.tiling.layout());
+        let window = (pass.window != (0..context.sweeps())).then(|| tiling.positions(&pass.window));
         let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
-        let writes = &Writes { values, ..*writes };
-        let end = pass.read + (2 * QUANTUM).div_ceil(components);
+        let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
+        let end = pass.read + (2 * QUANTUM).div_ceil(layout.components() as usize);
+        let onlookers = &mut Onlookers { checksum: pass.checksum.as_mut(), observer, sieve };
         loop {
-            self.batch.offer(
+            pass.held += self.batch.offer::<L>(|positions, words| self.radix.put(pool, positions, words));
+            if !self.batch.is_empty() || pass.read >= end.min(count) {
+                return Ok(self.batch.is_empty() && pass.read == count);
+            }
+            pass.read += with_simd(
                 #[inline(always)]
-                |positions, words| {
-                    let taken = self.radix.put(simd, pool, positions, words);
-                    pass.held += taken;
-                    taken
-                },
-            );
-            if !self.batch.is_empty() || pass.read >= end {
-                return Ok(false);
-            }
-            let read = self.batch.read(
-                (writes, pass.read, pass.has_last_chunk),
-                (simd, tiling, &mut self.combiner),
-                (observer.as_deref_mut(), sieve.as_deref_mut()),
-            );
-            let Some(read) = read? else { return Ok(true) };
-            (pass.read, pass.seen) = (pass.read + read, pass.seen + self.batch.len());
-            if let Some(checksum) = &mut pass.checksum {
-                self.batch.add_to(checksum);
-            }
-            if !takes_all {
-                self.batch.retain(simd, &window);
-            }
+                |simd| self.batch.read::<L>((writes, pass.read), (simd, tiling, window.as_ref()), onlookers),
+            )?;
         }
     }
 
@@ -335,8 +293,7 @@ impl Passes {
         pass.window.end = match fit.count() as u32 {
             // Nothing vouches for what it has read, so it keeps none of that, and begins again for the checksum's sake.
             _ if pass.checksum.is_none() => {
-                (pass.read, pass.seen, pass.checksum) = (0, 0, Some(Checksum::default()));
-                self.combiner.restart();
+                (pass.read, pass.checksum) = (0, Some(Checksum::default()));
                 start
             }
             0 if self.count > 1 => {
@@ -351,7 +308,8 @@ impl Passes {
             pool.release(span.extent);
         }
         self.radix.truncate(window.end);
-        self.batch.retain(Simd::Plain, &window);
+        let retain = if tiling.is_narrow() { Batch::retain::<u32> } else { Batch::retain::<u64> };
+        retain(&mut self.batch, &window);
     }
 
     /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
@@ -379,10 +337,5 @@ impl Passes {
     /// Lends the write-combining buffers after the last pass, or takes them back.
     pub fn swap_buffers(&mut self, buffers: Vec<Buffer>) -> Vec<Buffer> {
         std::mem::replace(&mut self.radix.buffers, buffers)
-    }
-
-    /// The write-combining buffers and the combiner, for the next round.
-    pub fn into_buffers(self) -> (Vec<Buffer>, Combiner) {
-        (self.radix.buffers, self.combiner)
     }
 }

@@ -9,9 +9,9 @@
 use super::pool::Pool;
 use crate::combine::Entry;
 use crate::flow::message::{Extent, Span};
-use crate::plan::Tiling;
+use crate::plan::{Lane, Tiling};
 use bytemuck::{Pod, Zeroable};
-use coscatter_os::cpu::Simd;
+use coscatter_os::cpu::{Simd, with_simd};
 use std::ops::Range;
 
 /// So many entries are five cache lines exactly.
@@ -102,31 +102,43 @@ impl Radix {
     }
 
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
-    #[inline(always)]
-    pub fn put(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+    #[inline(never)]
+    pub fn put<L: Lane>(&mut self, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
         let Some(&first) = positions.first() else { return 0 };
-        if self.is_coarse() {
-            return self.put_with_positions(simd, pool, positions, words);
-        }
-        let (start, width) = (self.first_tile << self.shift, (self.cursors.len() as u64) << self.shift);
-        // One loop that vectorises, in place of a branch for each entry. Outside the window, a difference is negative.
-        let (signs, differences) = positions.iter().fold((0, 0), |(signs, differences), &position| {
-            let at = position.wrapping_sub(start);
-            (signs | at | width.wrapping_sub(1).wrapping_sub(at), differences | position ^ first)
-        });
-        assert!(signs as i64 >= 0, "a position lies outside the window");
-        match differences >> self.shift {
-            0 => self.append(simd, pool, positions, words),
-            // SAFETY: that has just been checked.
-            _ => unsafe { self.scatter(simd, pool, positions, words) },
-        }
+        with_simd(
+            #[inline(always)]
+            move |simd| {
+                if self.is_coarse() {
+                    return self.put_with_positions(simd, pool, positions, words);
+                }
+                // One loop that vectorises, in place of a branch for each entry.
+                let ends =
+                    positions.iter().fold((first, first), |ends, &at| (ends.0.min(at), ends.1.max(at)));
+                let [least, greatest] = [ends.0, ends.1].map(|position| position.into() >> self.shift);
+                let is_inside =
+                    least >= self.first_tile && greatest - self.first_tile < self.cursors.len() as u64;
+                assert!(is_inside, "a position lies outside the window");
+                match least == greatest {
+                    true => self.append(simd, pool, positions, words),
+                    // SAFETY: that has just been checked.
+                    false => unsafe { self.scatter(simd, pool, positions, words) },
+                }
+            },
+        )
     }
 
     /// [`put`](Self::put) for coarse partitions.
     #[inline(always)]
-    fn put_with_positions(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+    fn put_with_positions<L: Lane>(
+        &mut self,
+        simd: Simd,
+        pool: &mut Pool,
+        positions: &[L],
+        words: &[u64],
+    ) -> usize {
         self.first_filled = 0;
         for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
+            let position = position.into();
             let partition = self.partition(position);
             let place = self.cursors[partition] as usize % BUFFER_ENTRIES;
             let pair = [word, position].map(|word| Entry { slot: 0, word });
@@ -142,14 +154,14 @@ impl Radix {
 
     /// [`put`](Self::put) for entries of one tile, as sorted input has them. None waits for the cursor of the one before.
     #[inline(always)]
-    fn append(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
-        let partition = ((positions[0] >> self.shift) - self.first_tile) as usize;
+    fn append<L: Lane>(&mut self, simd: Simd, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
+        let partition = ((positions[0].into() >> self.shift) - self.first_tile) as usize;
         let (mask, mut taken) = ((1 << self.shift) - 1, 0);
         while taken < positions.len() {
             let room = &mut self.buffers[partition].0[self.cursors[partition] as usize % BUFFER_ENTRIES..];
             let count = room.len().min(positions.len() - taken);
             for ((entry, &position), &word) in room.iter_mut().zip(&positions[taken..]).zip(&words[taken..]) {
-                *entry = Entry { slot: (position & mask) as u16, word };
+                *entry = Entry { slot: (position.into() & mask) as u16, word };
             }
             self.cursors[partition] += count as u32;
             taken += count;
@@ -165,7 +177,13 @@ impl Radix {
     /// # Safety
     /// The positions lie in the window.
     #[inline(always)]
-    unsafe fn scatter(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+    unsafe fn scatter<L: Lane>(
+        &mut self,
+        simd: Simd,
+        pool: &mut Pool,
+        positions: &[L],
+        words: &[u64],
+    ) -> usize {
         let (shift, words) = (self.shift & 31, &words[..positions.len()]);
         let cursors = self.cursors.as_mut_ptr().wrapping_sub(self.first_tile as usize);
         let (entries, mask) = (self.buffers.as_mut_ptr().cast::<Entry>(), (1 << shift) - 1);
@@ -181,7 +199,7 @@ impl Radix {
             (place + 1).is_multiple_of(BUFFER_ENTRIES).then_some(place / BUFFER_ENTRIES)
         };
         for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
-            if let Some(partition) = store(position, word) {
+            if let Some(partition) = store(position.into(), word) {
                 std::hint::cold_path();
                 if !self.flush(simd, pool, partition) {
                     return at;

@@ -1,5 +1,6 @@
-//! Turns a batch of a gather's indices into entries. Cells of the rank's own block are answered at once, and never staged.
+//! Answers at once a gather's indices of the rank's own block, so that they are never staged.
 
+use crate::plan::Lane;
 use coscatter_os::cpu::prefetch;
 use std::ops::Range;
 
@@ -20,41 +21,37 @@ pub(super) struct Sieve<'a> {
 }
 
 impl Sieve<'_> {
-    /// Takes the cells from position `first` on. Moves those that it leaves to the front, with their values' places for words, and counts them.
+    /// Takes the cells from index `first` on. If it answers any, it says so, and moves their `positions` beyond any window.
     #[inline(always)]
-    pub fn take(&mut self, first: usize, cells: &mut [u64], words: &mut [u64]) -> usize {
-        let (Range { start, end }, components) = (self.own.clone(), self.components);
-        let is_own = |cell: u64| cell.wrapping_sub(start) < end - start;
-        let own = cells.iter().filter(|&&cell| is_own(cell)).count();
-        if FEWEST_ONE_IN * own < cells.len() {
-            let words = words[..cells.len() * components].iter_mut().enumerate();
-            words.for_each(|(at, word)| *word = (first * components + at) as u64);
-            return cells.len();
+    pub fn take<L: Lane>(&mut self, first: usize, cells: &[L], positions: &mut [L]) -> bool {
+        let [start, end, beyond] = [self.own.start, self.own.end, u64::MAX].map(L::truncate);
+        let is_own = |cell: L| (cell >= start) & (cell < end);
+        if FEWEST_ONE_IN * (cells.iter().map(|&cell| u32::from(is_own(cell))).sum::<u32>() as usize)
+            < cells.len()
+        {
+            return false;
         }
         if self.output.is_some() {
             // The others get the first cell's values for now, which saves a branch.
             let mut offsets = std::mem::take(&mut self.spare);
             offsets.resize(cells.len(), 0);
-            for (offset, &cell) in offsets.iter_mut().zip(&*cells) {
-                *offset = if is_own(cell) { (cell - start) as usize } else { 0 };
+            for (offset, &cell) in offsets.iter_mut().zip(cells) {
+                *offset = if is_own(cell) { (cell.into() - start.into()) as usize } else { 0 };
             }
             self.answer(&offsets);
             self.spare = std::mem::replace(&mut self.pending, (first, offsets)).1;
         }
-        let mut kept = 0;
-        for from in (0..cells.len()).step_by(64) {
-            let bit = |(at, &cell): (usize, &u64)| u64::from(!is_own(cell)) << at;
-            let some = &cells[from..cells.len().min(from + 64)];
-            let mut others = some.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
-            while others != 0 {
-                let at = from + others.trailing_zeros() as usize;
-                cells[kept] = cells[at];
-                let words = words[kept * components..][..components].iter_mut().enumerate();
-                words.for_each(|(nth, word)| *word = ((first + at) * components + nth) as u64);
-                (kept, others) = (kept + 1, others & (others - 1));
-            }
+        if self.components == 1 {
+            positions
+                .iter_mut()
+                .zip(cells)
+                .for_each(|(at, &cell)| *at = if is_own(cell) { beyond } else { *at });
+        } else {
+            let own =
+                positions.chunks_exact_mut(self.components).zip(cells).filter(|&(_, &cell)| is_own(cell));
+            own.for_each(|(positions, _)| positions.fill(beyond));
         }
-        kept
+        true
     }
 
     /// Answers the pending cells, and meanwhile fetches the `next`. It must be called once more after the last batch.

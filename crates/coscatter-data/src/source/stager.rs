@@ -193,7 +193,8 @@ impl Stager {
         if self.has_read_all {
             self.partitioner.swap_buffers(self.output.buffers);
         }
-        (kept.buffers, kept.gather_neighbourhood) = (self.partitioner.into_buffers(), self.neighbourhood);
+        (kept.buffers, kept.gather_neighbourhood) =
+            (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
         kept.gather_claims = self.pool.into_claims();
     }
 }

@@ -8,8 +8,8 @@ use super::refiner::Refiner;
 use super::stripes::Claims;
 use crate::combine::Entry;
 use crate::flow::message::Span;
-use crate::plan::Tiling;
-use coscatter_base::{Cells, Layout, Rank, Values, Writes, mix};
+use crate::plan::{Lane, Tiling};
+use coscatter_base::{BadInput, Cells, Layout, Rank, Values, Writes, mix};
 use coscatter_os::Region;
 use coscatter_os::cpu::Simd;
 use std::sync::Arc;
@@ -42,28 +42,31 @@ fn collect(tiling: &Tiling, radix: &mut Radix, pool: &mut Pool, found: &mut Vec<
 
 #[test]
 fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_keeps_running_out() {
+    check_passes::<u32>();
+    check_passes::<u64>();
+}
+
+fn check_passes<L: Lane>() {
     let tiling = Tiling::new(&Layout::blocks(5000, 4), SHIFT).unwrap();
     let (window, values) = (tiling.positions(&SWEEPS), Vec::from_iter(0..20_003u64));
     let orders: [fn(u64) -> u64; 3] = [|n| mix(n) % 5000, |n| n / 5, |n| 300 + mix(n) % 64 / 63 * 2500];
     let ways = Simd::ALL.into_iter().flat_map(|simd| [1, 3, 4].map(|partitions| (simd, partitions)));
     for ((simd, partitions), order) in ways.flat_map(|way| orders.map(|order| (way, order))) {
         let (simd, cells) = (simd.min(Simd::best()), Vec::from_iter(values.iter().map(|&n| order(n))));
+        simd.force().unwrap();
         let writes = Writes { cells: Cells::U64(&cells), values: Values::U64(&values), first_index: 0 };
         let (mut radix, mut pool) = (Radix::new(Vec::new(), &tiling, partitions, true), pool(1024, 64));
         let (mut batch, mut read, mut found) = (Batch::new(), 0, Vec::new());
         radix.begin(&SWEEPS, |_| 0);
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
-                read += batch
-                    .read((&writes, read, true), (simd, &tiling, &mut Default::default()), (None, None))
-                    .unwrap()
-                    .unwrap();
-                batch.retain(simd, &window);
+                let how = (simd, &tiling, Some(&window));
+                read += batch.read::<L>((&writes, read), how, &mut Default::default()).unwrap();
             } else {
                 radix::finish_writing();
                 collect(&tiling, &mut radix, &mut pool, &mut found);
             }
-            batch.offer(|positions, words| radix.put(simd, &mut pool, positions, words));
+            batch.offer::<L>(|positions, words| radix.put(&mut pool, positions, words));
         }
         radix::finish_writing();
         collect(&tiling, &mut radix, &mut pool, &mut found);
@@ -73,6 +76,29 @@ fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_ke
         let positions = cells.iter().map(|cell| tiling.position(Rank((cell / 1250) as u32), cell % 1250));
         let expected = Vec::from_iter((0..).zip(positions).filter(|(_, position)| window.contains(position)));
         assert!(found == expected, "{simd:?}");
+    }
+}
+
+#[test]
+fn a_short_index_is_refused_exactly_if_it_lies_outside_the_layout() {
+    let edges = [0, 1, 2, 4999, 5000, 5001, (1 << 31) - 1, 1 << 31, 3_000_000_000, u32::MAX];
+    let layouts = [5000, 3_000_000_001, 1 << 40].into_iter().flat_map(|cells| [(cells, 0), (cells, 1)]);
+    for ((cells, first_index), edge) in layouts.flat_map(|layout| edges.map(|edge| (layout, edge))) {
+        let (tiling, mut all) = (Tiling::new(&Layout::blocks(cells, 4), 16).unwrap(), [7; 100]);
+        all[42] = edge;
+        let signed = (Cells::I32(bytemuck::cast_slice(&all)), i64::from(edge as i32));
+        for (indices, index) in [(Cells::U32(&all), i64::from(edge)), signed] {
+            let writes = Writes { cells: indices, values: Values::U32(&all), first_index };
+            let read = if tiling.is_narrow() { Batch::read::<u32> } else { Batch::read::<u64> };
+            let found =
+                read(&mut Batch::new(), (&writes, 0), (Simd::Plain, &tiling, None), &mut Default::default());
+            match (0..cells as i64).contains(&(index - first_index as i64)) {
+                true => assert_eq!(found.unwrap(), 100),
+                false => {
+                    assert!(matches!(found, Err(BadInput::IndexOutOfRange { position: 42, .. })), "{index}")
+                }
+            }
+        }
     }
 }
 
@@ -154,7 +180,7 @@ fn a_vast_budget_loses_no_write_to_the_last_tiles_of_a_vast_array() {
         let mut workspace = ManuallyDrop::new(Workspace::new(pool, Buffers::new(&job_config)));
         let zeros = Region::anonymous(TILES * size_of::<radix::Buffer>()).unwrap();
         // SAFETY: any bytes are buffers. No pass wants more of them, and their holders are never dropped.
-        workspace.source.buffers.0 = unsafe { Vec::from_raw_parts(zeros.as_ptr().cast(), TILES, TILES) };
+        workspace.source.buffers = unsafe { Vec::from_raw_parts(zeros.as_ptr().cast(), TILES, TILES) };
 
         // One write for every four tiles: nearly all to one cell, and one to the last cell of the array.
         let (mut cells, writes) = (vec![5 << 40; TILES / 4], TILES as u64 / 4);

@@ -5,15 +5,12 @@
 //!
 //! Invariant: a slot's sum is exactly its limbs or digits, plus its terms in the list, plus its infinities.
 
-mod combiner;
 pub(super) mod limbs;
 mod output;
 mod planes;
 mod wide;
 #[cfg(target_arch = "x86_64")]
 pub(super) mod x86;
-
-pub use combiner::Combiner;
 
 use super::element::Element;
 use super::run::Run;

@@ -87,6 +87,15 @@ fn check_locate(tiling: &Tiling, cells: &[u64]) {
             || tiling.locate(cells, &mut positions),
         );
         assert!(positions == expected, "{simd:?} in {layout:?}");
+        if tiling.is_narrow() {
+            let (cells, mut short) =
+                (Vec::from_iter(cells.iter().map(|&it| it as u32)), vec![0; expected.len()]);
+            at_full_speed(
+                #[inline(always)]
+                || tiling.locate(&cells, &mut short),
+            );
+            assert!(short.into_iter().map(u64::from).eq(positions), "32 bits, {simd:?} in {layout:?}");
+        }
     }
 }
 
@@ -306,7 +315,7 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
     let (mut rng, mut tried) = (Rng(5), 0);
     let layout = Layout::blocks(80_000, 8);
     let mut sampler = Sampler::new(Host(1), Round(1), 9000);
-    sampler.add_all(&(5000..14_000).collect::<Vec<_>>());
+    sampler.add_all(&(5000..14_000u64).collect::<Vec<_>>());
     let sound = sampler.finish();
     for _ in 0..5000 {
         let hosts = 1 + rng.below(8);

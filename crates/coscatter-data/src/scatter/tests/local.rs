@@ -1,7 +1,7 @@
 //! Inputs that stay close together in a rank's own block, whose writes the source adds as it reads them.
 
+use super::USUAL;
 use super::harness::{Job, Link};
-use super::{USUAL, total};
 use coscatter_base::Stats;
 
 /// Moves through the array with 16 writes a cell, give or take 300 cells. One write in a hundred goes anywhere.
@@ -19,23 +19,6 @@ const MESH: Job = Job {
     budget_bytes: 8 << 20,
     ..USUAL
 };
-
-#[test]
-fn writes_that_stay_close_together_at_home_leave_only_their_sums_in_the_pool() {
-    // With one rank, nothing else would combine them.
-    let left = |aim| total(&Job { ranks: 1, aim, ..MESH }.run(), |stats| stats.entries_combined);
-    let aims: [fn(u64, u64) -> u64; 3] = [drifting, |position, _| 59_999 - position / 8, |_, _| 7];
-    assert!(aims.map(left).iter().all(|&entries| entries < 320_000 / 3), "{:?}", aims.map(left));
-    assert_eq!(left(USUAL.aim), 320_000);
-}
-
-#[test]
-fn a_long_input_takes_only_the_passes_that_its_sums_need() {
-    let job = Job { ranks: 1, writes: |_| 1_500_000, cells: 120_000, ..MESH };
-    let passes = |aim| total(&Job { aim, ..job }.run(), |stats| stats.passes);
-    let [few, many] = [drifting, USUAL.aim].map(passes);
-    assert!(few <= 2 && many > 3, "{few} and {many}");
-}
 
 #[test]
 fn their_sums_are_exact_for_any_values_whatever_the_plan_moves_and_however_many_passes_there_are() {

@@ -1,9 +1,10 @@
 //! The checksum of a pass, which shows whether the caller has changed the input since the first one.
 //!
-//! Each block of entries is hashed with NH (Black et al., "UMAC", 1999) under two sets of keys, and its positions and its
-//! words are added up. The four sums are mixed, one to one, before the next block is added to them.
+//! The cells and the values are two streams of 64-bit words, as they lie in memory. Each block of a stream is hashed with
+//! NH (Black et al., "UMAC", 1999) under two sets of keys, and added up. The three sums are mixed, one to one, before the
+//! next block is added to them.
 //!
-//! So a change to a single entry always shows, in the plain sums. Other changes, unless they were chosen to suit the
+//! So a change to a single write always shows, in the plain sums. Other changes, unless they were chosen to suit the
 //! keys, get past each NH by a chance of 2^-32, and past both by 2^-64. See journal/pass-checksum.md.
 
 #[cfg(test)]
@@ -11,10 +12,10 @@ mod tests;
 
 use coscatter_base::mix;
 
-/// The entries that have keys of their own. More would take room in the first-level cache, and fewer are mixed more often.
+/// The words that have keys of their own. More would take room in the first-level cache, and fewer are mixed more often.
 const BLOCK: usize = 128;
 
-/// For the positions and the words of the first NH, and then of the second.
+/// For the cells and the values of the first NH, and then of the second.
 #[repr(align(64))]
 struct Keys([[u64; BLOCK]; 4]);
 
@@ -28,38 +29,55 @@ static KEYS: Keys = {
     Keys(keys)
 };
 
-/// The four sums, and how many entries of the last block they hold. The order of the entries counts, but not how they
-/// were cut into batches.
+/// Of the cells, and of the values. The order of the writes counts, but not how they were cut into batches.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Checksum([u64; 4], usize);
+pub(super) struct Checksum([Stream; 2]);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Stream {
+    sums: [u64; 3],
+    /// How many words of the last block they hold.
+    filled: usize,
+    /// The first half of a word, after an odd number of 32-bit items.
+    half: Option<[u8; 4]>,
+}
 
 impl Checksum {
+    /// Takes items of 4 or 8 bytes.
     #[inline(always)]
-    pub fn add(&mut self, mut positions: &[u64], mut words: &[u64]) {
-        let Checksum(sums, filled) = self;
-        while !positions.is_empty() {
-            let count = positions.len().min(BLOCK - *filled);
-            *sums = add_to_block(*sums, *filled, &positions[..count], &words[..count]);
-            (positions, words, *filled) = (&positions[count..], &words[count..], (*filled + count) % BLOCK);
-            if *filled == 0 {
-                *sums = sums.map(mix);
+    pub fn add(&mut self, cells: &[u8], values: &[u8]) {
+        for (nth, (stream, bytes)) in self.0.iter_mut().zip([cells, values]).enumerate() {
+            let (keys, mut halves) = ([&KEYS.0[nth], &KEYS.0[2 + nth]], bytes.as_chunks::<4>().0);
+            if let Some((&second, rest)) = halves.split_first()
+                && let Some(first) = stream.half.take()
+            {
+                stream.add(keys, &[bytemuck::cast([first, second])]);
+                halves = rest;
             }
+            let (words, odd) = halves.as_chunks::<2>();
+            stream.add(keys, bytemuck::cast_slice(words));
+            stream.half = stream.half.or(odd.first().copied());
         }
     }
 }
 
-/// Adds the entries from `first` on. No product waits for another, and each is one 32-bit multiplication of a vector lane.
-#[inline(always)]
-fn add_to_block(mut sums: [u64; 4], first: usize, positions: &[u64], words: &[u64]) -> [u64; 4] {
-    let product = |term: u64, key: u64| {
-        let keyed = term.wrapping_add(key);
-        (keyed >> 32) * (keyed & 0xffff_ffff)
-    };
-    let keys = |nth: usize| KEYS.0[2 * nth][first..].iter().zip(&KEYS.0[2 * nth + 1][first..]);
-    for ((&position, &word), (one, other)) in positions.iter().zip(words).zip(keys(0).zip(keys(1))) {
-        let nh = |keys: (&u64, &u64)| product(position, *keys.0).wrapping_add(product(word, *keys.1));
-        let terms = [nh(one), nh(other), position, word];
-        sums = std::array::from_fn(|nth| sums[nth].wrapping_add(terms[nth]));
+impl Stream {
+    /// No product waits for another, and each is one 32-bit multiplication of a vector lane.
+    #[inline(always)]
+    fn add(&mut self, keys: [&[u64; BLOCK]; 2], mut words: &[[u8; 8]]) {
+        let product = |word: u64, key: u64| {
+            let keyed = word.wrapping_add(key);
+            (keyed >> 32) * (keyed & 0xffff_ffff)
+        };
+        while !words.is_empty() {
+            let ((some, rest), mut sums) = (words.split_at(words.len().min(BLOCK - self.filled)), self.sums);
+            let keys = keys[0][self.filled..].iter().zip(&keys[1][self.filled..]);
+            for (word, (&one, &other)) in some.iter().map(|&word| u64::from_ne_bytes(word)).zip(keys) {
+                let terms = [product(word, one), product(word, other), word];
+                sums = std::array::from_fn(|nth| sums[nth].wrapping_add(terms[nth]));
+            }
+            (words, self.filled) = (rest, (self.filled + some.len()) % BLOCK);
+            self.sums = if self.filled == 0 { sums.map(mix) } else { sums };
+        }
     }
-    sums
 }

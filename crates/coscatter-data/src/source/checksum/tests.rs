@@ -1,4 +1,5 @@
 use super::*;
+use bytemuck::cast_slice;
 use std::collections::BTreeSet;
 
 /// Positions and words.
@@ -10,8 +11,9 @@ const SIGN: u64 = 1 << 63;
 
 fn sums([positions, words]: &Columns) -> [u64; 4] {
     let mut checksum = Checksum::default();
-    checksum.add(positions, words);
-    checksum.0
+    checksum.add(cast_slice(positions), cast_slice(words));
+    let [cells, values] = checksum.0.map(|stream| stream.sums);
+    [cells[0].wrapping_add(values[0]), cells[1].wrapping_add(values[1]), cells[2], values[2]]
 }
 
 fn columns(entry: impl Fn(u64) -> [u64; 2]) -> Columns {
@@ -135,29 +137,37 @@ fn a_change_that_suits_the_keys_of_one_hash_shows_in_the_other() {
 fn batches_of_any_length_and_empty_ones_give_the_same_checksum() {
     let [positions, words] = columns(|at| [mix(at), mix(!at)]);
     let mut whole = Checksum::default();
-    whole.add(&positions, &words);
-    for length in 1..=COUNT {
+    whole.add(cast_slice(&positions), cast_slice(&words));
+    for bytes in (4..=8 * COUNT).step_by(4) {
         let mut cut = Checksum::default();
-        for (positions, words) in positions.chunks(length).zip(words.chunks(length)) {
+        for (positions, words) in cast_slice(&positions).chunks(bytes).zip(cast_slice(&words).chunks(bytes)) {
             coscatter_os::cpu::at_full_speed(
                 #[inline(always)]
                 || cut.add(positions, words),
             );
             cut.add(&[], &[]);
         }
-        assert!(cut == whole, "batches of {length}");
+        assert!(cut == whole, "batches of {bytes} bytes");
     }
+}
+
+#[test]
+fn the_last_of_an_odd_number_of_short_items_counts() {
+    let of = |cells: [u32; 3], values: [u32; 3]| {
+        let mut checksum = Checksum::default();
+        checksum.add(cast_slice(&cells), cast_slice(&values));
+        checksum
+    };
+    assert!(of([0; 3], [0; 3]) != of([0, 0, 1], [0; 3]) && of([0; 3], [0; 3]) != of([0; 3], [0, 0, 1]));
 }
 
 #[test]
 fn two_flipped_bits_never_cancel_in_the_checksum() {
     const ENTRIES: usize = 16 * 66;
     let checksum = |flips: &[(usize, usize, u32)]| {
-        let mut columns = [[0; ENTRIES]; 2];
+        let mut columns = [vec![0; ENTRIES], vec![0; ENTRIES]];
         flips.iter().for_each(|&(column, at, bit)| columns[column][at] ^= 1 << bit);
-        let mut checksum = Checksum::default();
-        checksum.add(&columns[0], &columns[1]);
-        checksum.0
+        sums(&columns)
     };
     // Two flips cancel if each alone has the same effect.
     let steps = || (0..ENTRIES).step_by(16);

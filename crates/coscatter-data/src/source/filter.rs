@@ -1,0 +1,67 @@
+//! A range filter, by branch-free compaction in place.
+
+use crate::plan::Lane;
+use coscatter_os::cpu::Simd;
+use std::ops::Range;
+
+/// Moves the positions that lie in `window` to the front, lists the `places` that they had, and counts them.
+#[inline(always)]
+pub(super) fn filter<L: Lane>(
+    simd: Simd,
+    positions: &mut [L],
+    window: &Range<u64>,
+    places: &mut [u32],
+) -> usize {
+    debug_assert!(simd <= Simd::best());
+    let places = &mut places[..positions.len()];
+    let (read, mut kept) = match simd {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `with_simd` names a set only where the processor has it, and both include AVX2.
+        Simd::Avx2 | Simd::Avx512 if size_of::<L>() == 4 => unsafe {
+            filter_eights(bytemuck::cast_slice_mut(positions), window, places)
+        },
+        _ => (0, 0),
+    };
+    // Which positions stay is a coin toss, so there is no branch.
+    for at in read..positions.len() {
+        let position = positions[at];
+        (positions[kept], places[kept]) = (position, at as u32);
+        kept += usize::from(position.into().wrapping_sub(window.start) < window.end - window.start);
+    }
+    kept
+}
+
+/// [`filter`] for all whole groups of eight. Says how many it has read, and kept.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,popcnt")]
+fn filter_eights(positions: &mut [u32], window: &Range<u64>, places: &mut [u32]) -> (usize, usize) {
+    use bytemuck::cast;
+    use std::arch::x86_64::*;
+    /// For each choice of lanes, their numbers.
+    static CHOSEN: [[u8; 8]; 256] = {
+        let (mut chosen, mut at) = ([[0; 8]; 256], 0usize);
+        while at < 256 * 8 {
+            let (choice, lane) = (at / 8, at % 8);
+            chosen[choice][(choice % (1 << lane)).count_ones() as usize] = lane as u8;
+            at += 1;
+        }
+        chosen
+    };
+    // AVX2 compares only signed numbers, so both sides have their top bits flipped.
+    let [start, width] = [window.start, window.end - window.start].map(|it| cast([it as u32 ^ 1 << 31; 8]));
+    let (count, mut kept, mut first) = (positions.len().min(places.len()) / 8 * 8, 0, _mm256_setzero_si256());
+    for at in (0..count).step_by(8) {
+        // SAFETY: `kept <= at`, and both slices have eight items from `at` on.
+        unsafe {
+            let eight = _mm256_loadu_si256(positions.as_ptr().add(at).cast());
+            let stays = _mm256_cmpgt_epi32(width, _mm256_sub_epi32(eight, start));
+            let choice = _mm256_movemask_ps(cast(stays)) as usize % 256;
+            let lanes = _mm256_cvtepu8_epi32(cast([CHOSEN[choice], [0; 8]]));
+            let packed = _mm256_permutevar8x32_epi32(eight, lanes);
+            _mm256_storeu_si256(positions.as_mut_ptr().add(kept).cast(), packed);
+            _mm256_storeu_si256(places.as_mut_ptr().add(kept).cast(), _mm256_add_epi32(lanes, first));
+            (kept, first) = (kept + choice.count_ones() as usize, _mm256_add_epi32(first, cast([8; 8])));
+        }
+    }
+    (count, kept)
+}
