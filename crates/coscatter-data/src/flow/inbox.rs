@@ -221,6 +221,17 @@ impl Inbox {
         turn: Turn,
         most: usize,
     ) -> Result<Option<&[Entry]>, Malformed> {
+        let taken = self.take_and_peek(context, turn, most)?;
+        Ok(taken.inspect(|[_, next]| Accumulator::prefetch(next)).map(|[entries, _]| entries))
+    }
+
+    /// The same, with the entries that are likely to be taken next, for a reader who fetches them as it goes.
+    pub fn take_and_peek(
+        &mut self,
+        context: &Context,
+        turn: Turn,
+        most: usize,
+    ) -> Result<Option<[&[Entry]; 2]>, Malformed> {
         let Some(local_rank) = self.next_feed(turn) else { return Ok(None) };
         let feed = &mut self.feeds[local_rank];
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
@@ -232,8 +243,8 @@ impl Inbox {
         }
         self.local_rank = local_rank;
         let next = &self.feeds[self.next_feed(turn).unwrap_or(local_rank)];
-        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
-        Ok(Some(self.feeds[local_rank].entries(extent)))
+        let next = next.head.map_or(&[][..], |(_, extent)| next.entries(extent));
+        Ok(Some([self.feeds[local_rank].entries(extent), next]))
     }
 
     fn bytes(&self) -> usize {

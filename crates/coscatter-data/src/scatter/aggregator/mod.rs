@@ -57,8 +57,10 @@ impl Aggregator {
                 + match job.header.form {
                     Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
                     Form::Raw => job.copy(context, outbox, inbox)?,
-                    _ if job.is_draining => self.encoder.drain(context, outbox, &mut job),
-                    _ => job.add(context, inbox, accumulators).inspect_err(|_| self.has_failed = true)?,
+                    _ => {
+                        let merged = self.encoder.work(context, (outbox, inbox, accumulators), &mut job);
+                        merged.inspect_err(|_| self.has_failed = true)?
+                    }
                 };
             if job.added > 0 || inbox.count(turn, 1) > 0 {
                 self.job = Some(job);

@@ -1,6 +1,6 @@
 //! How the entries that a host has for a bucket become records: as they are, or merged into a run and encoded.
 
-use crate::combine::{Accumulator, Entry, Run};
+use crate::combine::{Accumulator, Entry, Run, Sorter};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::dictionary::{Name, Tag};
@@ -15,6 +15,9 @@ use coscatter_os::cpu::at_full_speed;
 /// The most that an encoded run takes: for each entry, and once.
 const ENCODED_BYTES: (usize, usize) = (14, 64);
 
+/// A bucket is sorted while it has an entry for at most one in so many slots of a tile. With more, a table is cheaper.
+const SLOTS_A_SORTED_ENTRY: usize = 4;
+
 /// The bucket that is being sent.
 pub(super) struct Job {
     pub from: (Stage, Turn),
@@ -25,25 +28,49 @@ pub(super) struct Job {
     pub is_tagged: bool,
     pub table: Option<Accumulator>,
     pub usage: Use,
-    /// The entries that are in the table, and whether it is being drained.
+    /// The entries that are in the table, or without one in the sorter, and whether they are being drained.
     pub added: u64,
     pub is_draining: bool,
 }
 
-/// The buffers in which a table becomes records.
+/// The buffers in which entries become merged records.
 #[derive(Default)]
 pub(super) struct Encoder {
+    sorter: Option<Box<Sorter>>,
     run: Run,
     encoded: Vec<u8>,
 }
 
 impl Encoder {
-    /// Sends one record from the job's table. Its last delivers all that was added.
-    pub fn drain(&mut self, context: &Context, outbox: &mut Outbox, job: &mut Job) -> usize {
+    /// Takes in some of the job's entries, or sends one record. Gives the effort.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (outbox, inbox, accumulators): (&mut Outbox, &mut Inbox, &mut Accumulators),
+        job: &mut Job,
+    ) -> Result<usize, ExchangeError> {
+        let slots = context.routes.tiling.slots();
+        let sorter = self.sorter.get_or_insert_with(|| Box::new(Sorter::new(slots)));
+        if !job.is_draining {
+            return job.add(context, inbox, (sorter, accumulators));
+        }
+        if !sorter.entries().is_empty() && sorter.sort() > 0 {
+            let mut table = accumulators.take(context, slots, job.usage)?;
+            sorter.merge(&mut table, context.spec.op.operand_entries())?;
+            accumulators.put(context, table, job.usage, false);
+        }
+        Ok(self.drain(context, outbox, job))
+    }
+
+    /// Sends one record from the job's table or the sorter. Its last delivers all that was added.
+    fn drain(&mut self, context: &Context, outbox: &mut Outbox, job: &mut Job) -> usize {
         let tag_bytes = if job.is_tagged { Tag::MOST_BYTES } else { 0 };
         let most =
             (outbox.message_bytes() - Header::MOST_BYTES - tag_bytes - ENCODED_BYTES.1) / ENCODED_BYTES.0;
-        job.is_draining = job.table.as_mut().is_some_and(|table| !table.drain(most, &mut self.run));
+        job.is_draining = match &mut job.table {
+            Some(table) => !table.drain(most, &mut self.run),
+            None => self.sorter.as_mut().is_some_and(|sorter| !sorter.drain(most, &mut self.run)),
+        };
         job.header.counted = if job.is_draining { 0 } else { std::mem::take(&mut job.added) };
         self.encoded.clear();
         let list = ((job.header.position, job.merger), Name { aggregator: context.me(), local_rank: None });
@@ -141,25 +168,34 @@ impl Job {
         Ok(entries.len())
     }
 
-    /// Adds some entries to the table.
-    pub fn add(
+    /// Adds some entries to the sorter, or to a table if they are too many for that.
+    fn add(
         &mut self,
         context: &Context,
         inbox: &mut Inbox,
-        accumulators: &mut Accumulators,
+        (sorter, accumulators): (&mut Sorter, &mut Accumulators),
     ) -> Result<usize, ExchangeError> {
-        let table = match &mut self.table {
-            Some(table) => table,
-            none => none.insert(accumulators.take(context, context.routes.tiling.slots(), self.usage)?),
-        };
+        let (turn, slots) = (self.from.1, context.routes.tiling.slots());
+        let room = slots / SLOTS_A_SORTED_ENTRY - sorter.entries().len();
+        if self.table.is_none() && inbox.count(turn, room + 1) > room {
+            self.table.insert(accumulators.take(context, slots, self.usage)?).add(sorter.entries())?;
+            sorter.clear();
+        }
         let mut count = 0;
-        while count < QUANTUM / 4
-            && !self.is_draining
-            && let Some(entries) = inbox.take(context, self.from.1, QUANTUM)?
-        {
-            table.add(entries)?;
-            count += entries.len();
-            self.is_draining = self.usage == Use::Combining && Accumulators::is_crowded(table);
+        if let Some(table) = &mut self.table {
+            while count < QUANTUM / 4
+                && !self.is_draining
+                && let Some(entries) = inbox.take(context, turn, QUANTUM)?
+            {
+                table.add(entries)?;
+                count += entries.len();
+                self.is_draining = self.usage == Use::Combining && Accumulators::is_crowded(table);
+            }
+        } else {
+            while let Some([entries, next]) = inbox.take_and_peek(context, turn, QUANTUM)? {
+                sorter.add(entries, next.as_ptr());
+                count += entries.len();
+            }
         }
         self.added += count as u64;
         Ok(count)
