@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// How long a holder may give no record before the next is asked too. One that is late with its acknowledgements has only `GAP`.
+/// How long a holder may give no record before the next is asked too. One that is in doubt has only `GAP`.
 const HEDGE: Duration = Duration::from_secs(1);
 /// How often the requests are looked at, and how soon a holder that was not ready is asked again.
 const GAP: Duration = Duration::from_millis(200);
@@ -62,6 +62,11 @@ fn all_who_want(id: BlockId, number: u64) -> RangeInclusive<Key> {
     (id, number, Asker::Repair)..=(id, number, Asker::Restore(u64::MAX))
 }
 
+/// A full link makes every holder a little late. Turning to the copy for that would only load the links unevenly.
+fn is_in_doubt(mail: &Mail, holder: Rank) -> bool {
+    mail.channels.fails_to_answer(mail.now, holder, HEDGE)
+}
+
 /// Whether a record that was `due` then is still to be waited for. On a poor link its fragments can take longer.
 fn may_answer(mail: &Mail, holder: Rank, due: Time) -> bool {
     let is_in_reach = || mail.channels.health(mail.now, holder) < Health::Silent;
@@ -76,7 +81,7 @@ impl Fetcher {
     pub fn want(&mut self, mail: &mut Mail, holders: &Holders, key @ (id, _, asker): Key) {
         let mut ranks = holders.of(id.owner);
         ranks.retain(|&rank| rank != mail.me || asker != Asker::Repair);
-        ranks.sort_by_key(|&rank| (rank != mail.me, mail.channels.health(mail.now, rank)));
+        ranks.sort_by_key(|&rank| (rank != mail.me, is_in_doubt(mail, rank)));
         let holders = ranks.into_iter().map(|rank| (rank, State::Unasked)).collect();
         self.wants.insert(key, Want { holders, began: mail.now });
         self.pursue(mail, key);
@@ -120,7 +125,7 @@ impl Fetcher {
             if is_due && !is_coming && mail.offer(*holder, Topic::Results, &Message::Restore(id, number)) {
                 *state = State::Asked(now, ends);
             }
-            let wait = if health == Health::Well { HEDGE } else { GAP };
+            let wait = if is_in_doubt(mail, *holder) { GAP } else { HEDGE };
             is_coming |=
                 matches!(*state, State::Asked(at, _) if may_answer(mail, *holder, at.max(served_at) + wait));
             // One that is fetching the block has it no sooner than some other is in reach.
