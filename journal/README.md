@@ -120,6 +120,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [observing](observing.md) | How does a user learn whom a job waits for? |
 | [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
+| [checkpoints](checkpoints.md) | How is a program's own state committed with its results? |
 | [checkpoint-repair](checkpoint-repair.md) | When does a replacement get a checkpoint back? |
 | [index-tuples](index-tuples.md) | Does a Python tuple hold cells or axes? |
 | [callers-stack](callers-stack.md) | How can a caller do the engine's work if nobody knows where its stack ends? |

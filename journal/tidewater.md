@@ -1,5 +1,7 @@
 # Tidewater's checkpoint is its result
 
+Its particles have since come to depend on the gathered depth, so it now takes [checkpoints](checkpoints.md), which name the rounds described here.
+
 **Problem.** The example must resume after any crash, end with the same bits, and stay short enough to copy.
 
 **Fields.** Each round takes the field's last result in among its writes, so the newest committed round is the whole
