@@ -300,10 +300,17 @@ impl Inboxes {
             } else if !spans.len().is_multiple_of(size_of::<Span>()) {
                 return Err(Malformed("a list ends inside a span"));
             }
+            // Most stages are only told that they get nothing.
+            if spans.is_empty() && handoff.is_last && feed.reading.is_none() {
+                (feed.reading, feed.read_until) = (Some(handoff), handoff.until);
+                continue;
+            }
             feed.pool = feed.pool.take().or_else(|| pool.clone());
             feed.lists.push_back((handoff, spans));
             if feed.head.is_none() {
                 inbox.advance(context, local_rank)?;
+                let feed = &inbox.feeds[local_rank];
+                feed.head.inspect(|&(_, extent)| Accumulator::prefetch(feed.entries(extent)));
             }
         }
         Ok(())

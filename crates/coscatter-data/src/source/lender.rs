@@ -13,10 +13,12 @@ use std::collections::VecDeque;
 /// The spans in one list, so that a message passes a ring in one piece.
 const MOST_SPANS: usize = 4096;
 
+/// The spans of a lot that have not been sent, with the sweep before which that lot closes all.
+type Unsent = (VecDeque<Span>, u32);
+
 #[derive(Default)]
 struct Queue {
-    /// The spans of each lot that have not been sent, with the sweep before which that lot closes all.
-    unsent: VecDeque<(VecDeque<Span>, u32)>,
+    unsent: VecDeque<Unsent>,
     sent: VecDeque<Extent>,
 }
 
@@ -35,11 +37,7 @@ impl Lender {
         local_rank: usize,
         (lists, until): ([Vec<Span>; Stage::ALL.len()], u32),
     ) {
-        self.0[local_rank]
-            .iter_mut()
-            .zip(lists)
-            .for_each(|(queue, spans)| queue.unsent.push_back((spans.into(), until)));
-        self.send(context, outbox, local_rank);
+        self.send(context, outbox, local_rank, lists.map(|spans| Some((spans.into(), until))));
     }
 
     /// The reader in `local_rank` has read so many more spans for each stage. Gives `free` their entries.
@@ -55,18 +53,25 @@ impl Lender {
             }
             queue.sent.drain(..count as usize).for_each(&mut free);
         }
-        self.send(context, outbox, local_rank);
+        self.send(context, outbox, local_rank, Default::default());
         Ok(())
     }
 
-    fn send(&mut self, context: &Context, outbox: &mut Outbox, local_rank: usize) {
+    /// A `new` lot joins the queue of its stage only if it must wait.
+    fn send(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        local_rank: usize,
+        mut new: [Option<Unsent>; Stage::ALL.len()],
+    ) {
         let bytes = context.settings.job_config.handoff_bytes() / (Stage::ALL.len() * self.0.len());
         let window =
             if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
         loop {
             let mut message = None;
-            for (queue, stage) in self.0[local_rank].iter_mut().zip(Stage::ALL) {
-                let Some((spans, until)) = queue.unsent.front_mut() else { continue };
+            for ((queue, new), stage) in self.0[local_rank].iter_mut().zip(&mut new).zip(Stage::ALL) {
+                let Some((spans, until)) = queue.unsent.front_mut().or(new.as_mut()) else { continue };
                 let count = spans.len().min(window - queue.sent.len()).min(MOST_SPANS);
                 // Waiting for half of the window keeps the lists long.
                 if count < spans.len().min(window / 2).min(MOST_SPANS) {
@@ -80,10 +85,15 @@ impl Lender {
                     out.extend_from_slice(bytemuck::bytes_of(&span));
                     queue.sent.push_back(span.extent);
                 }
-                queue.unsent.pop_front_if(|_| handoff.is_last);
+                if handoff.is_last && queue.unsent.pop_front().is_none() {
+                    *new = None;
+                }
             }
-            let Some(message) = message else { return };
+            let Some(message) = message else { break };
             outbox.send_now(context.neighbours()[local_rank], message);
+        }
+        for (queue, new) in self.0[local_rank].iter_mut().zip(new) {
+            new.into_iter().for_each(|lot| queue.unsent.push_back(lot));
         }
     }
 }

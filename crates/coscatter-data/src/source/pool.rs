@@ -26,11 +26,31 @@ struct Page {
     arena: u32,
 }
 
+/// Those of [`LEAF_PAGES`] consecutive pages that lie between the lowest and the highest one used. A stripe may begin anywhere among them.
+#[derive(Default)]
+struct Leaf {
+    first: usize,
+    pages: Vec<Page>,
+}
+
+impl Leaf {
+    fn insert(&mut self, number: usize, page: Page) {
+        if self.pages.is_empty() {
+            self.first = number;
+        } else if number < self.first {
+            self.pages.splice(..0, std::iter::repeat_n(Page::default(), self.first - number));
+            self.first = number;
+        }
+        self.pages.resize(self.pages.len().max(number - self.first + 1), Page::default());
+        self.pages[number - self.first] = page;
+    }
+}
+
 pub(super) struct Pool {
     region: Arc<Region>,
     shift: u32,
     /// A table of two levels, so that a small round pays only for the pages that it uses, however far apart they lie.
-    pages: Vec<Vec<Page>>,
+    pages: Vec<Leaf>,
     stripes: Stripes,
     most_pages: usize,
     used_pages: usize,
@@ -58,7 +78,7 @@ impl Pool {
         let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
         let pool_bytes = pool_bytes.min(bytes(MOST_ENTRIES));
         let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
-        let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
+        let pages = Vec::new();
         Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
     }
 
@@ -93,17 +113,17 @@ impl Pool {
         {
             self.region.prefer_huge_pages(bytes);
         }
-        let (len, at) = (self.page_entries(), number as usize % LEAF_PAGES);
-        let leaf = &mut self.pages[number as usize / LEAF_PAGES];
-        leaf.resize(leaf.len().max(at + 1), Page::default());
-        leaf[at] = Page { live: len, lent: 0, link, arena: arena as u32 };
+        let (len, leaf) = (self.page_entries(), number as usize / LEAF_PAGES);
+        self.pages.resize_with(self.pages.len().max(leaf + 1), Leaf::default);
+        self.pages[leaf].insert(number as usize, Page { live: len, lent: 0, link, arena: arena as u32 });
         Some(Extent { start: number << self.shift, len })
     }
 
     /// The page that holds entry `at`.
     fn held(&mut self, at: u32) -> &mut Page {
         let number = (at >> self.shift) as usize;
-        &mut self.pages[number / LEAF_PAGES][number % LEAF_PAGES]
+        let leaf = &mut self.pages[number / LEAF_PAGES];
+        &mut leaf.pages[number - leaf.first]
     }
 
     /// At least so many pages can be had while nothing is lent. Each stripe may lose one at its end.

@@ -10,6 +10,10 @@ use coscatter_os::HUGE_PAGE_BYTES;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// So much of a small input lies together, whoever reads it: a reader maps as much for its first byte anyway.
+/// In a stripe each, its pages would need a page table each, and would all compete for the same sets of the cache.
+const MIXED_BYTES: usize = 64 << 10;
+
 /// A pool that is too small to give each local rank a huge page has one stripe for each.
 fn stripe_bytes(pool_bytes: usize, local_ranks: usize) -> usize {
     pool_bytes.div_ceil(local_ranks).clamp(1, HUGE_PAGE_BYTES)
@@ -57,6 +61,8 @@ pub(super) struct Stripes {
     steady_bytes: usize,
     /// Where the last open stripe ends.
     reach_bytes: usize,
+    /// So many more pages come from the first stripe, for any reader.
+    mixed_pages: usize,
 }
 
 impl Stripes {
@@ -72,7 +78,10 @@ impl Stripes {
         let (arenas, is_open) =
             (vec![Arena::default(); local_ranks], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
         let enough = input_bytes.div_ceil(stripe_bytes) + local_ranks;
+        // After a large round the first stripe may be a huge page.
+        let is_small = input_bytes <= MIXED_BYTES && claims.most_input_bytes < HUGE_PAGE_BYTES;
         Stripes {
+            mixed_pages: if is_small { MIXED_BYTES.min(stripe_bytes) / page_bytes } else { 0 },
             claims,
             is_awaited: false,
             enough,
@@ -88,6 +97,9 @@ impl Stripes {
 
     /// A page for the reader in `local_rank`, and the local rank whose arena it is from. None also if its own will come back.
     pub fn take(&mut self, local_rank: usize) -> Option<(u32, usize)> {
+        let first_holder = || self.claims.holders.first().map_or(local_rank, |&holder| holder as usize);
+        let local_rank = if self.mixed_pages > 0 { first_holder() } else { local_rank };
+        self.mixed_pages = self.mixed_pages.saturating_sub(1);
         loop {
             if let Some(page) = self.arenas[local_rank].pop() {
                 return Some((page, local_rank));
