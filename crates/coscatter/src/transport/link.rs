@@ -453,12 +453,19 @@ impl Link {
             || self.loss.is_some()
     }
 
-    /// Asks to be signalled of anything new. False if there is something to do already.
-    pub fn prepare_to_sleep(&mut self) -> bool {
+    pub fn prefetch(&self, for_write: bool) {
+        if let State::Open(open) = &self.state
+            && (for_write || open.transport.readable())
+        {
+            open.transport.prefetch(for_write);
+        }
+    }
+
+    /// Asks to be signalled of anything new.
+    pub fn prepare_to_sleep(&mut self) {
         if let State::Open(open) = &mut self.state {
             open.transport.prepare_to_sleep(!self.queue.is_empty());
         }
-        !self.can_move()
     }
 
     pub fn wake_up(&mut self) {

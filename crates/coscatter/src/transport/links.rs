@@ -10,6 +10,7 @@ use coscatter_base::{JobConfig, Rank};
 use coscatter_channel::{Frame, Payload, Urgency};
 use coscatter_core::node::Event;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{self, Ordering};
 use std::time::{Duration, Instant};
 
 /// About the most that a turn moves each way. The next turn goes on with the link whose turn it was.
@@ -146,6 +147,7 @@ impl Links {
         if !urgency.expendable || self.reserve_expendable(to, frame.bytes()) {
             let number = self.number(to);
             self.stir(number).queue.push(frame, urgency);
+            self.all[number].prefetch(true);
             self.count_off_rails(number);
         }
     }
@@ -258,6 +260,7 @@ impl Links {
     }
 
     pub fn read(&mut self, node: &dyn Directory, deliver: &mut Vec<Event>) {
+        self.active.iter().for_each(|&number| self.all[number].prefetch(false));
         let read = |number: usize| self.all[number].read(node, &mut self.scratch, deliver);
         take_turns(&self.active, &mut self.read_cursor, read);
         self.active.retain(|&number| {
@@ -272,7 +275,9 @@ impl Links {
 
     /// Asks to be signalled of anything new. False if there is something to do already.
     pub fn prepare_to_sleep(&mut self) -> bool {
-        self.active.iter().all(|&number| self.all[number].prepare_to_sleep())
+        self.active.iter().for_each(|&number| self.all[number].prepare_to_sleep());
+        atomic::fence(Ordering::SeqCst);
+        !self.can_move()
     }
 
     pub fn wake_up(&mut self) {

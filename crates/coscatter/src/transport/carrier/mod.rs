@@ -40,6 +40,9 @@ pub(super) trait Transport: Send {
         false
     }
 
+    /// Starts to fetch what the next write or read will touch, so that the cache misses of many links overlap.
+    fn prefetch(&self, _for_write: bool) {}
+
     /// Called at each audit, about twice a second.
     fn tend(&mut self) {}
 
@@ -48,7 +51,7 @@ pub(super) trait Transport: Send {
         false
     }
 
-    /// From now on, the descriptor must signal bytes to read, and with `wants_room` also room to write.
+    /// From the next `SeqCst` fence on, the descriptor must signal bytes to read, and with `wants_room` also room to write.
     fn prepare_to_sleep(&mut self, _wants_room: bool) {}
 
     /// It need not any more.

@@ -11,12 +11,13 @@ use crate::os::close_on_fork::CloseOnFork;
 use crate::transport::pool::{sealed_bytes, sealed_file};
 use crate::transport::socket::{Socket, if_ready};
 use coscatter_channel::Payload;
+use coscatter_os::cpu::prefetch;
 use memmap2::{MmapOptions, MmapRaw};
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The file holds the counters, then the ring that the acceptor writes, then the dialler's.
 const COUNTERS_BYTES: usize = 1024;
@@ -28,7 +29,7 @@ const STRIDE_BYTES: usize = 16 << 10;
 const WANTS_BYTES: u64 = 1;
 const WANTS_ROOM: u64 = 2;
 
-/// Each side has these. All accesses are `SeqCst`: one side stores a count and loads `Asleep`, the other
+/// Each side has these. Accesses are `SeqCst`, or fenced: one side stores a count and loads `Asleep`, the other
 /// stores `Asleep` and loads the count, and at least one of them must see the other's store.
 #[derive(Clone, Copy)]
 enum Counter {
@@ -191,12 +192,26 @@ impl Transport for Rings {
         false
     }
 
+    fn prefetch(&self, for_write: bool) {
+        let (writer, position) =
+            if for_write { (self.side, self.written) } else { (1 - self.side, self.read) };
+        [0, 64].into_iter().for_each(|ahead| prefetch(self.place(writer, position).0, ahead));
+        for counter in [
+            self.counter(writer, Counter::Written),
+            self.counter(1 - writer, Counter::Read),
+            self.theirs(Counter::Asleep),
+        ] {
+            prefetch(counter, 0);
+        }
+    }
+
     fn prepare_to_sleep(&mut self, wants_room: bool) {
-        self.mine(Counter::Asleep).store(WANTS_BYTES | if wants_room { WANTS_ROOM } else { 0 }, SeqCst);
+        self.mine(Counter::Asleep).store(WANTS_BYTES | if wants_room { WANTS_ROOM } else { 0 }, Relaxed);
     }
 
     fn wake_up(&mut self) {
-        self.mine(Counter::Asleep).store(0, SeqCst);
+        // If this shows late, the bell only rings for nothing.
+        self.mine(Counter::Asleep).store(0, Relaxed);
     }
 
     fn finish(&mut self) {
