@@ -276,6 +276,12 @@ impl Net {
         Duration::from_millis(self.prepare_to_sleep(timeout).as_micros().div_ceil(1000) as u64)
     }
 
+    /// Like [`nap`](Net::nap) for at most a millisecond, in which the ranks of this host do not wake it.
+    pub fn doze(&mut self, node: &impl Directory, timeout: Duration) -> Duration {
+        self.flush(node);
+        if self.links.can_move() { Duration::ZERO } else { timeout.min(Duration::from_millis(1)) }
+    }
+
     /// Readable while there is traffic, or the waker has been used, and no turn has taken that in.
     pub fn traffic(&self) -> BorrowedFd<'_> {
         self.context.poll.registry().as_fd()

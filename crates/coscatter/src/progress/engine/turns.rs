@@ -68,6 +68,8 @@ pub(super) struct Engine {
     /// By [`Driver`], as each thread has its own arena.
     reserves: Arc<[Reserve; 2]>,
     rounds: u64,
+    /// As of the last nap.
+    early_messages: usize,
     events: Vec<Event>,
     messages: Vec<Message>,
     for_disk: Vec<DiskRequest>,
@@ -105,6 +107,7 @@ impl Engine {
             slice: Slice::of_this_thread(),
             reserves,
             rounds: 0,
+            early_messages: 0,
             events,
             messages,
             for_disk: Vec::new(),
@@ -224,7 +227,11 @@ impl Engine {
     /// Writes what is queued, and says how much of `sleep` the network allows.
     pub fn nap(&mut self, sleep: Duration) -> Duration {
         let may_sleep = !sleep.is_zero() && self.requests.prepare_to_sleep();
-        let nap = self.net.nap(&self.node, if may_sleep { sleep } else { Duration::ZERO });
+        let (sleep, early_messages) =
+            (if may_sleep { sleep } else { Duration::ZERO }, self.node.early_messages());
+        // Each rank that calls sooner would otherwise take the core from a caller for whom all are waiting.
+        let is_late = early_messages > std::mem::replace(&mut self.early_messages, early_messages);
+        let nap = if is_late { self.net.doze(&self.node, sleep) } else { self.net.nap(&self.node, sleep) };
         if !nap.is_zero() {
             self.demand.falls_asleep();
         }
