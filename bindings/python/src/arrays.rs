@@ -116,6 +116,12 @@ pub(crate) fn unmasked<'py>(given: &Bound<'py, PyAny>, name: &str) -> PyResult<B
 }
 
 fn require<'py>(given: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyUntypedArray>> {
+    if let Ok(array) = given.cast_exact::<PyUntypedArray>()
+        && array.is_c_contiguous()
+        && array.is_aligned()
+    {
+        return Ok(array.clone());
+    }
     let py = given.py();
     Ok(py.import("numpy")?.call_method1("require", (given, py.None(), "CAE"))?.cast_into()?)
 }

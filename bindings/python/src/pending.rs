@@ -84,6 +84,7 @@ impl Pending {
     fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
         py.detach(|| {
             let mut open = self.open()?;
+            let _call = coscatter::OneCall::enter();
             if let Some(ended) = open.take().map(|open| open.finish(self.item)) {
                 *lock(&self.outcome) = Some(ended.map(Box::new).map_or_else(Outcome::Failed, Outcome::Fresh));
             }

@@ -104,13 +104,9 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let op = convert::op(&call.op.str()?.to_cow()?)?;
     values.item.check(op).map_err(usage)?;
     let out = Output::new(call.keywords.out, values.item, layout, world.rank())?;
-    let begun = world.begin_scatter(
-        *stay,
-        (&values.item.flat_layout(layout), op),
-        cells.lend::<I>()?,
-        values.lend::<T>()?,
-        options,
-    );
+    let (cells, lent) = (cells.lend::<I>()?, values.lend::<T>()?);
+    let _call = coscatter::OneCall::enter();
+    let begun = world.begin_scatter(*stay, (&values.item.flat_layout(layout), op), cells, lent, options);
     Ok(begun.map(|open| Pending::new((open, out), values.item, *deadline)))
 }
 
