@@ -3,7 +3,7 @@
 //! A handler that interrupts the C library's `malloc` keeps an arena's lock for as long as it runs. An engine that shared
 //! that arena, or freed what the caller had allocated there, would fall silent. See journal/bug-47-slow-signal-handler.md.
 
-use crate::os::free_lists::{Class, FreeLists};
+use crate::os::free_lists::{Class, FreeLists, if_lent};
 use crate::os::signals::Blocked;
 use dlmalloc::Dlmalloc;
 use std::alloc::{GlobalAlloc, Layout};
@@ -32,8 +32,6 @@ static mut RESERVE: [u128; RESERVE_BYTES / 16] = [0; RESERVE_BYTES / 16];
 struct Heaps {
     main: Dlmalloc<Pages>,
     reserve: Dlmalloc<Pages>,
-    /// Of the main heap, to which they are still in use.
-    free_lists: FreeLists,
     /// How far the small allocations have fallen below their peak since the last purge. So much may be free and resident.
     idle_bytes: usize,
     /// The free chunks of the last purge. Each must be paid for by a KiB, or freeing a fragmented heap would take quadratic time.
@@ -59,6 +57,14 @@ impl Heaps {
         }
     }
 
+    fn take_back(&mut self, lists: &mut FreeLists) {
+        lists.drain(|start, bytes| {
+            // SAFETY: the lists hold only chunks of this heap, to which they are still in use.
+            unsafe { self.main.free(start, bytes, 1) };
+            self.allocations -= 1;
+        });
+    }
+
     /// Gives the pages of all free chunks back to the kernel, and counts the chunks.
     ///
     /// dlmalloc does not list them. So this allocates them, the largest first, while the heap may not grow, and frees them again.
@@ -67,10 +73,10 @@ impl Heaps {
         /// Each chunk begins with the start and the size of the one before.
         type Link = (*mut u8, usize);
         let (mut last, mut bytes, mut chunks): (Link, _, _) = ((null_mut(), 0), 1 << 30, 0);
+        if_lent(|lists| self.take_back(lists));
         *self.main.allocator_mut() = Pages::Refused;
         // SAFETY: each chunk is ours from its `malloc` to its `free`, and has room for a link.
         unsafe {
-            self.free_lists.drain(|start, bytes| self.main.free(start, bytes, 1));
             while bytes >= 2 * PAGE_BYTES {
                 let start = self.main.malloc(bytes, align_of::<Link>());
                 if start.is_null() {
@@ -89,6 +95,15 @@ impl Heaps {
             }
         }
         chunks
+    }
+}
+
+impl Drop for FreeLists {
+    fn drop(&mut self) {
+        // A forked child may have begun new heaps.
+        if !self.is_empty() && self.process == std::process::id() {
+            lock().0.take_back(self);
+        }
     }
 }
 
@@ -122,7 +137,6 @@ const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
     Mutex::new(Heaps {
         main: Dlmalloc::new_with_allocator(Pages::Mapped),
         reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
-        free_lists: FreeLists::new(),
         idle_bytes: 0,
         purged_chunks: 0,
         allocations: 0,
@@ -204,7 +218,7 @@ unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
 /// False for an allocation from heaps that have been given up.
 ///
 /// # Safety
-/// It must have been [`marked`], and the lock be held.
+/// It must have been [`marked`], and this process must have taken the lock before.
 unsafe fn is_of_these_heaps(start: *mut u8, bytes: usize) -> bool {
     // SAFETY: the caller's.
     unsafe { start.add(bytes).read() == GENERATION.load(Relaxed) }
@@ -239,15 +253,16 @@ unsafe impl GlobalAlloc for Allocator {
         if is_mapped(bytes, align) {
             return map(bytes);
         }
+        if let Some(chunk) = Class::of(bytes + 1, align).and_then(|class| if_lent(|lists| lists.pop(class))?)
+        {
+            // SAFETY: it has its class's size.
+            return unsafe { marked(chunk.as_ptr(), bytes) };
+        }
         let Locked(heaps, blocked) = &mut lock();
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
-            let class = Class::of(bytes + 1, align);
-            let mut start = match class.and_then(|class| heaps.free_lists.pop(class)) {
-                Some(chunk) => chunk.as_ptr(),
-                None => heaps.main.malloc(chunk_bytes(bytes, align), align),
-            };
-            heaps.count(0, bytes);
+            let mut start = heaps.main.malloc(chunk_bytes(bytes, align), align);
+            heaps.count(0, chunk_bytes(bytes, align));
             if start.is_null() && (bytes <= CALLERS_BYTES || blocked.was_blocked()) {
                 start = heaps.reserve.malloc(chunk_bytes(bytes, align), align);
             }
@@ -277,6 +292,12 @@ unsafe impl GlobalAlloc for Allocator {
             if layout.size() >= RETURNED_BYTES && !is_reserved(start) {
                 return_pages(start, layout.size());
             }
+            if let Some(class) = Class::of(layout.size() + 1, layout.align()).filter(|_| !is_reserved(start))
+                && if_lent(|lists| is_of_these_heaps(start, layout.size()) && lists.push(class, start))
+                    == Some(true)
+            {
+                return;
+            }
             let mut locked = lock();
             if !is_of_these_heaps(start, layout.size()) {
                 return;
@@ -284,10 +305,10 @@ unsafe impl GlobalAlloc for Allocator {
             let (heaps, bytes, align) = (&mut *locked.0, layout.size(), layout.align());
             if is_reserved(start) {
                 heaps.reserve.free(start, chunk_bytes(bytes, align), align);
-            } else if !Class::of(bytes + 1, align).is_some_and(|class| heaps.free_lists.push(class, start)) {
+            } else {
                 heaps.main.free(start, chunk_bytes(bytes, align), align);
             }
-            heaps.count(bytes, 0);
+            heaps.count(chunk_bytes(bytes, align), 0);
             heaps.allocations -= 1;
         }
     }
@@ -308,7 +329,7 @@ unsafe impl GlobalAlloc for Allocator {
                         true => marked(locked.0.main.realloc(start, old, align, new), bytes),
                         false => null_mut(),
                     };
-                    locked.0.count(old_bytes, if resized.is_null() { old_bytes } else { bytes });
+                    locked.0.count(old, if resized.is_null() { old } else { new });
                     resized
                 }
                 _ => null_mut(),

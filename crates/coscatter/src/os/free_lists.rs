@@ -1,8 +1,11 @@
 //! Segregated free lists, which give a round's many small allocations the chunks that the last round has freed.
 //!
 //! A heap takes some hundred instructions to split a chunk and to join it again, and touches its neighbours.
+//! Its lock waits for every store that is still on its way to memory. So an engine has lists of its own, which need none.
 
-use std::ptr::NonNull;
+use crate::os::signals::Blocked;
+use std::cell::Cell;
+use std::ptr::{NonNull, null_mut};
 
 /// The sizes of a class are those that dlmalloc gives the same chunk: a multiple of this, less its header.
 const STEP_BYTES: usize = 2 * size_of::<usize>();
@@ -31,19 +34,49 @@ impl Class {
 /// A free chunk begins with the next of its list.
 type Link = Option<NonNull<u8>>;
 
-/// For each class: the chunk that was freed last, and the bytes of all.
-pub(super) struct FreeLists([(Link, usize); CLASSES]);
+/// Dropping them gives their chunks back to the heap.
+pub(crate) struct FreeLists {
+    /// For each class: the chunk that was freed last, and the bytes of all.
+    heads: [(Link, usize); CLASSES],
+    pub(super) process: u32,
+}
 
 // SAFETY: it owns its chunks.
 unsafe impl Send for FreeLists {}
 
+thread_local!(static LENT: Cell<*mut FreeLists> = const { Cell::new(null_mut()) });
+
+/// Runs `work`, which must not allocate, on the lists that this thread has been lent.
+#[inline(always)]
+pub(super) fn if_lent<R>(work: impl FnOnce(&mut FreeLists) -> R) -> Option<R> {
+    // SAFETY: `lend` holds the only reference, and leaves it unused. No handler can interrupt this thread.
+    unsafe { LENT.get().as_mut() }.map(work)
+}
+
 impl FreeLists {
-    pub const fn new() -> FreeLists {
-        FreeLists([(None, 0); CLASSES])
+    /// Has this thread's small allocations use the lists during `work`, if the program has our allocator.
+    pub fn lend<R>(&mut self, work: impl FnOnce() -> R) -> R {
+        struct Restore(*mut FreeLists);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                LENT.set(self.0);
+            }
+        }
+        let _blocked = Blocked::new();
+        let _restore = Restore(LENT.replace(self));
+        work()
     }
 
-    pub fn pop(&mut self, class: Class) -> Link {
-        let (head, bytes) = &mut self.0[class.0];
+    pub fn new() -> FreeLists {
+        FreeLists { heads: [(None, 0); CLASSES], process: std::process::id() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.heads.iter().all(|(head, _)| head.is_none())
+    }
+
+    pub(super) fn pop(&mut self, class: Class) -> Link {
+        let (head, bytes) = &mut self.heads[class.0];
         let chunk = (*head)?;
         // SAFETY: `push` has written the link.
         (*head, *bytes) = (unsafe { chunk.cast::<Link>().read() }, *bytes - class.bytes());
@@ -54,8 +87,8 @@ impl FreeLists {
     ///
     /// # Safety
     /// `chunk` has the class's size, is aligned for a pointer, and is no longer used.
-    pub unsafe fn push(&mut self, class: Class, chunk: *mut u8) -> bool {
-        let (head, bytes) = &mut self.0[class.0];
+    pub(super) unsafe fn push(&mut self, class: Class, chunk: *mut u8) -> bool {
+        let (head, bytes) = &mut self.heads[class.0];
         let has_room = *bytes + class.bytes() <= LIST_BYTES;
         if has_room {
             // SAFETY: the caller's.
@@ -66,7 +99,7 @@ impl FreeLists {
     }
 
     /// Gives up every chunk, with its size.
-    pub fn drain(&mut self, mut free: impl FnMut(*mut u8, usize)) {
+    pub(super) fn drain(&mut self, mut free: impl FnMut(*mut u8, usize)) {
         for class in (0..CLASSES).map(Class) {
             while let Some(chunk) = self.pop(class) {
                 free(chunk.as_ptr(), class.bytes());

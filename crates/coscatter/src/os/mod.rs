@@ -3,7 +3,7 @@
 pub(crate) mod allocator;
 pub(crate) mod close_on_fork;
 pub(crate) mod floats;
-mod free_lists;
+pub(crate) mod free_lists;
 pub(crate) mod heap;
 pub(crate) mod loader;
 pub(crate) mod logs;

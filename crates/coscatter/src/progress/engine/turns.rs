@@ -8,6 +8,7 @@ use super::spin::{Driver, Spin};
 use crate::bootstrap::config::MovedSeeds;
 use crate::error::Error;
 use crate::observe::Observer;
+use crate::os::free_lists::FreeLists;
 use crate::os::heap::{self, Reserve};
 use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Serving;
@@ -67,6 +68,8 @@ pub(super) struct Engine {
     slice: Slice,
     /// By [`Driver`], as each thread has its own arena.
     reserves: Arc<[Reserve; 2]>,
+    /// They are gone if a turn has panicked.
+    free_lists: Option<Box<FreeLists>>,
     rounds: u64,
     /// As of the last nap.
     early_messages: usize,
@@ -106,6 +109,7 @@ impl Engine {
             demand,
             slice: Slice::of_this_thread(),
             reserves,
+            free_lists: Some(Box::new(FreeLists::new())),
             rounds: 0,
             early_messages: 0,
             events,
@@ -120,19 +124,25 @@ impl Engine {
     ///
     /// Gives how long the engine may then sleep, unless it has stopped.
     pub fn turn(&mut self, driver: Driver) -> Option<Duration> {
+        let mut free_lists = self.free_lists.take()?;
+        let sleep = free_lists.lend(|| self.take_turn(driver));
+        self.free_lists = Some(free_lists);
+        sleep
+    }
+
+    fn take_turn(&mut self, driver: Driver) -> Option<Duration> {
         if self.end.is_some() || self.halt.is_some() {
             return None;
         }
         self.reserves[driver as usize].fill();
         let began = self.clock.now();
-        let mut room = self.headroom.measure(began);
-        self.net.turn(&self.node, Duration::ZERO, &mut self.events);
         self.requests.collect(&mut self.messages);
-        let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
         if self.messages.iter().any(|it| matches!(it, Message::Event(Event::Request(Request::Begin(..))))) {
             self.headroom.expire_limits();
-            room = self.headroom.measure(now);
         }
+        let room = self.headroom.measure(began);
+        self.net.turn(&self.node, Duration::ZERO, &mut self.events);
+        let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
         let _allowance = room.allowance();
         for message in self.events.drain(..).map(Message::Event).chain(self.messages.drain(..)) {
             match message {
@@ -213,6 +223,10 @@ impl Engine {
     pub fn drive(&mut self, began: Instant, is_done: impl Fn() -> bool) -> Duration {
         let mut sleep = self.turn(Driver::Caller);
         while sleep == Some(Duration::ZERO) && !is_done() && began.elapsed() <= self.spin.allowance() {
+            sleep = self.turn(Driver::Caller);
+        }
+        // The turn that decides a round asks for one more, which costs less than waking the engine's thread for it.
+        if sleep == Some(Duration::ZERO) && !self.node.has_open_call() {
             sleep = self.turn(Driver::Caller);
         }
         if self.end.is_some() || self.halt.is_some() {
