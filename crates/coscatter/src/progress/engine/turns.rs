@@ -184,7 +184,7 @@ impl Engine {
     }
 
     /// Waits without sleeping, until there is something for a turn to do or the clock shows `until`.
-    #[inline(never)] // bench/counts leaves it out by its name.
+    #[inline(never)] // bench/counts.py leaves it out by its name.
     fn poll(&mut self, until: Time) {
         self.demand.falls_asleep();
         while !self.requests.has_messages() && !self.net.has_traffic() && self.clock.now() < until {
