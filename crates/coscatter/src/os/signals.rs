@@ -83,7 +83,7 @@ fn restore_if_due() {
 
 /// While this is held, signals that have been blocked stay so, and a call changes the mask twice, not twice for each lock.
 ///
-/// Whatever may sleep or run the program's code meanwhile goes through [`with_signals`].
+/// Whatever may sleep or run the program's code meanwhile goes through `with_signals`.
 pub struct OneCall {
     was_in_call: bool,
     thread: PhantomData<*const ()>,

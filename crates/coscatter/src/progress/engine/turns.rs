@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 
 /// How long a rank that is done may spend on sending its last frames.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+/// So many ranks of a host wake a late one no more often than the end of a doze does.
+const FEW_RANKS: usize = 4;
 /// How long the files of expired blocks may wait for the next round.
 const REMOVAL_DELAY: Duration = Duration::from_millis(50);
 /// How long the engine polls between two turns, and so how late it may notice a deadline or a caller who wants to drive.
@@ -244,7 +246,8 @@ impl Engine {
         let (sleep, early_messages) =
             (if may_sleep { sleep } else { Duration::ZERO }, self.node.early_messages());
         // Each rank that calls sooner would otherwise take the core from a caller for whom all are waiting.
-        let is_late = early_messages > std::mem::replace(&mut self.early_messages, early_messages);
+        let is_late = early_messages > std::mem::replace(&mut self.early_messages, early_messages)
+            && self.node.ranks_on_host() > FEW_RANKS;
         let nap = if is_late { self.net.doze(&self.node, sleep) } else { self.net.nap(&self.node, sleep) };
         if !nap.is_zero() {
             self.demand.falls_asleep();
@@ -279,7 +282,13 @@ impl Engine {
                     self.net.post(to, message);
                 }
                 Action::Disk(request) => self.for_disk.push(request),
-                Action::Notice(notice) => self.pass_on(notice, driver),
+                Action::Notice(notice) => {
+                    // A caller may exit as soon as it has its answer.
+                    if std::mem::take(&mut has_sent) {
+                        self.net.flush(&self.node);
+                    }
+                    self.pass_on(notice, driver)
+                }
             }
         }
         // Waking the store's thread takes as long as several frames do, so they go first.
