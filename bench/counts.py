@@ -45,7 +45,9 @@ def instructions(profile: str) -> Counter[str]:
     return counts
 
 
-def count(args: argparse.Namespace, tool: str, read: Callable[[str], Counter[str]], rounds: int) -> Counter[str]:
+def count(
+    args: argparse.Namespace, tool: str, read: Callable[[str], Counter[str]], rounds: int
+) -> Counter[str]:
     with tempfile.TemporaryDirectory() as folder:
         script = f'[ "$COSCATTER_RANK" != {args.rank} ] || exec {tool}"$0" "$@"; exec "$@"'
         launch = ["coscatter", "run", "-n", str(args.ranks), "--hosts", str(args.hosts), "--"]
