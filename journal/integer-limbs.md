@@ -97,12 +97,16 @@ A program that mixes large rounds with `keep` or more small ones pays the same. 
 - **That a slot's digits could be carried and rounded in 5 ns.** It took 18, more than the vector code that it replaced. Hence the test on three digits.
 - **That the compiler would vectorise groups of eight written as arrays.** It left packing scalar and made gathers of unpacking: 13% in all. Three kernels of intrinsics gave the rest.
 - **That a slot could be cleared as it is read.** `finish` took 9.5 a word so, and 4.6 with a pass of its own. Presumably the next slot's loads waited for `memset`'s masked store.
+- **That a sparse tile's wide terms should stay in the list,** where a slot's only term needs no rounding. Adding and rounding took 31 either way, since each misfit
+  stops the kernel, and dense tiles lost 2 a write by widening later.
+- **That the engine should write large blocks itself where the store is in memory.** Storing then added 18 to 37 ms to a step of 70 (seven runs, median 22), against 21 to 37 (median 27).
+  Waking the store's thread every 4 MB gave 22 to 31. Neither is beyond the noise, and the first helps no disk.
 - **That smaller claims could only help.** The wider band made the stock of spare tables larger, which was then freed to leave room for planes that never came.
   One round in five took fresh pages. Spares now go only when a table has really grown.
 
 ## How we know that it is right
 
 The tests of [exact-sums](exact-sums.md#how-we-know-that-it-is-right) pass unchanged, and the digests of the format too. New ones add millions of the largest terms that
-fit, and hold the three digits to the full rounding.
+fit, and hold the three digits to the full rounding. They fail without the carry, and without the doubt.
 A throwaway program also gave the old accumulator and the new the same 20,000 random histories: both float types, all three sets of instructions, limits on planes,
 drifting exponents, cancellation, and partial drains. Every result had the same bits.
