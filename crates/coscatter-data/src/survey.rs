@@ -72,6 +72,8 @@ pub struct Report {
     writes_widely: bool,
     /// The range of the exponents of these ranks' values.
     pub exponents: Exponents,
+    /// The most that any of them holds in tables of its own writes.
+    pub own_bytes: u64,
     /// Those of the round before.
     pub finishes: Finishes,
     /// What the ranks' patterns remember, once any rank has called.
@@ -83,7 +85,7 @@ impl Report {
     pub fn called(
         rank: Rank,
         intent: Intent,
-        SourceReport { sample, exponents, needs_plan, neighbours, pattern_version }: SourceReport,
+        SourceReport { sample, exponents, own_bytes, needs_plan, neighbours, pattern_version }: SourceReport,
     ) -> Report {
         let camps = vec![Camp { intent, lowest: rank, count: 1 }];
         let writes_widely = neighbours.is_none();
@@ -93,6 +95,7 @@ impl Report {
             camps,
             sample,
             exponents,
+            own_bytes,
             needs_plan,
             writers,
             writes_widely,
@@ -130,6 +133,7 @@ impl Report {
             self.writers.clear();
         }
         self.exponents.merge(other.exponents);
+        self.own_bytes = self.own_bytes.max(other.own_bytes);
         self.finishes.merge(other.finishes);
         merge_into(&mut self.pattern_version, other.pattern_version, PatternVersion::merge);
         merge_into(&mut self.sample, other.sample, Sample::unite);

@@ -27,6 +27,8 @@ pub struct Region {
     may_free_pages: bool,
     /// Huge pages have been asked for up to here.
     huge_bytes: AtomicUsize,
+    /// No page beyond so many is resident.
+    usable_bytes: AtomicUsize,
 }
 
 // SAFETY: a mapping belongs to no thread, and whoever goes through `as_ptr` answers for that access.
@@ -55,7 +57,13 @@ impl Region {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mmap_anonymous(null_mut(), bytes.max(1), protection, flags) }.ok()?;
-        Some(Region { start: start.cast(), bytes, may_free_pages, huge_bytes: AtomicUsize::new(0) })
+        Some(Region {
+            start: start.cast(),
+            bytes,
+            may_free_pages,
+            huge_bytes: AtomicUsize::new(0),
+            usable_bytes: bytes.into(),
+        })
     }
 
     /// The first `bytes` of `file`, which need not stay open. A forked child does not inherit the mapping.
@@ -72,7 +80,13 @@ impl Region {
         // SAFETY: the pages are ours, and this advice leaves their contents as they are.
         _ = unsafe { madvise(start, bytes, Advice::LinuxDontFork) };
         let may_free_pages = access == Access::Write;
-        Some(Region { start: start.cast(), bytes, may_free_pages, huge_bytes: AtomicUsize::new(0) })
+        Some(Region {
+            start: start.cast(),
+            bytes,
+            may_free_pages,
+            huge_bytes: AtomicUsize::new(0),
+            usable_bytes: bytes.into(),
+        })
     }
 
     /// Whether this process has address space for `bytes` more of other processes' pools.
@@ -83,6 +97,31 @@ impl Region {
     /// Its size.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// So many of its first bytes may be touched.
+    pub fn usable_bytes(&self) -> usize {
+        self.usable_bytes.load(Relaxed)
+    }
+
+    /// Whether [`limit`](Self::limit) can give any memory back.
+    pub fn may_free_pages(&self) -> bool {
+        self.may_free_pages
+    }
+
+    /// Makes only the first `bytes` usable. The pages beyond are freed, and what they held is lost.
+    pub fn limit(&self, bytes: usize) {
+        assert!(bytes == self.bytes || (bytes < self.bytes && self.may_free_pages));
+        let (start, end) =
+            (bytes.next_multiple_of(rustix::param::page_size()), self.usable_bytes.swap(bytes, Relaxed));
+        if bytes != end {
+            self.huge_bytes.fetch_min(bytes.min(end) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, Relaxed);
+        }
+        // The first advice frees a file's pages, and the second private ones.
+        for advice in [Advice::LinuxRemove, Advice::LinuxDontNeed].into_iter().filter(|_| start < end) {
+            // SAFETY: the pages are ours, and those who go through `as_ptr` expect any bytes.
+            _ = unsafe { madvise(self.start.add(start).cast(), end - start, advice) };
+        }
     }
 
     /// Its first byte. Only the owner may write through this.
@@ -110,7 +149,7 @@ impl Region {
         let end = bytes
             .max((2 * from).min(from + HUGE_STEP_BYTES))
             .next_multiple_of(HUGE_PAGE_BYTES)
-            .min(self.bytes);
+            .min(self.usable_bytes());
         self.huge_bytes.store(end, Relaxed);
         // SAFETY: the pages are ours, and neither advice changes what they hold.
         unsafe {

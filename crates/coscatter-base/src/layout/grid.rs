@@ -136,6 +136,35 @@ impl Grid {
         Ok(())
     }
 
+    /// Like [`number`](Self::number) for the cells in the box of `rank`, in lanes of 32 bits. The others get `u64::MAX`, and it
+    /// says whether there are any. None if the box needs wider lanes. `short` must set the top bit for an index that needs over 31.
+    #[inline(always)]
+    pub fn number_in_box<I: Copy>(
+        &self,
+        (rank, first_index): (usize, u64),
+        (all, first): (&[I], usize),
+        short: impl Fn(I) -> u32,
+        out: &mut [u64],
+    ) -> Option<bool> {
+        let (its, Numbering { origin, strides }) = (&self.boxes[rank], self.numberings[rank]);
+        if its.end.iter().fold(its.volume(), |most, end| most.max(end.saturating_add(first_index))) >> 31 != 0
+        {
+            return None;
+        }
+        let corner = (0..AXES)
+            .fold(origin, |cell, axis| cell.wrapping_add(its.start[axis].wrapping_mul(strides[axis])));
+        let axes = from_fn(|axis| {
+            [(its.start[axis] + first_index) as u32, its.extent(axis) as u32, strides[axis] as u32]
+        });
+        let range = first * self.dimensions..(first + out.len()) * self.dimensions;
+        cpu::prefetch_ahead(all, range.clone());
+        Some(match self.dimensions {
+            1 => number_from::<I, 1>((corner, axes), &all[range], short, out),
+            2 => number_from::<I, 2>((corner, axes), &all[range], short, out),
+            _ => number_from::<I, 3>((corner, axes), &all[range], short, out),
+        })
+    }
+
     /// The coordinate that an index outside the grid stands for. Only one that is over a period away costs a division.
     #[cold]
     fn wrap(
@@ -169,6 +198,29 @@ impl PartialEq for Grid {
 }
 
 impl Eq for Grid {}
+
+/// For a box whose first cell is `corner`, and whose `axes` have these starts, extents and strides.
+#[inline(always)]
+fn number_from<I: Copy, const D: usize>(
+    (corner, axes): (u64, [[u32; 3]; AXES]),
+    all: &[I],
+    short: impl Fn(I) -> u32,
+    out: &mut [u64],
+) -> bool {
+    let mut strays = 0;
+    for (out, indices) in out.iter_mut().zip(all.as_chunks::<D>().0) {
+        let (mut offset, mut is_outside) = (0_u32, false);
+        for axis in 0..D {
+            let [start, extent, stride] = axes[axis];
+            let along = short(indices[axis]).wrapping_sub(start);
+            (offset, is_outside) =
+                (offset.wrapping_add(along.wrapping_mul(stride)), is_outside | (along >= extent));
+        }
+        let mask = -i32::from(is_outside);
+        (*out, strays) = ((corner + u64::from(offset)) | mask as u64, strays | mask);
+    }
+    strays != 0
+}
 
 impl fmt::Debug for Grid {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

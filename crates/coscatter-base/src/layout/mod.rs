@@ -332,12 +332,51 @@ impl Layout {
             Cells::I32(all) => cpu::convert(all, first, out, |index| (index as u64).wrapping_sub(base)),
             Cells::I64(all) => cpu::convert(all, first, out, |index| (index as u64).wrapping_sub(base)),
         }
-        // Without a branch for each cell, so that it vectorises. A negative index is beyond any layout.
-        if out.iter().fold(false, |any, &cell| any | (cell >= cells)) {
-            let at = first + out.iter().take_while(|&&cell| cell < cells).count();
+        // The top bit shows a cell beyond the last, with no comparison. A negative index is beyond any layout.
+        let flags = out.iter().fold(0, |any, &cell| any | cell | cells.wrapping_sub(1).wrapping_sub(cell));
+        if flags >> 63 != 0
+            && let Some(at) = out.iter().position(|&cell| cell >= cells).map(|at| first + at)
+        {
             return Err(BadInput::IndexOutOfRange { position: at as u64, index: indices.index(at), cells });
         }
         Ok(())
+    }
+
+    /// Like [`number`](Self::number), but quicker if most of the cells lie in the block of `rank`.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn number_near(
+        &self,
+        rank: usize,
+        indices: Cells,
+        first_index: u64,
+        first: usize,
+        out: &mut [u64],
+    ) -> Result<(), BadInput> {
+        let short = |index: u64| index as u32 | u32::from(index >> 32 != 0).wrapping_neg();
+        let has_strays = match (&self.grid, indices) {
+            (None, _) => None,
+            (Some(grid), Cells::U32(all)) => {
+                grid.number_in_box((rank, first_index), (all, first), |it| it, out)
+            }
+            (Some(grid), Cells::I32(all)) => {
+                grid.number_in_box((rank, first_index), (all, first), |it| it as u32, out)
+            }
+            (Some(grid), Cells::U64(all)) => {
+                grid.number_in_box((rank, first_index), (all, first), short, out)
+            }
+            (Some(grid), Cells::I64(all)) => {
+                grid.number_in_box((rank, first_index), (all, first), |it| short(it as u64), out)
+            }
+        };
+        match has_strays {
+            None => self.number(indices, first_index, first, out),
+            Some(false) => Ok(()),
+            Some(true) => {
+                let mut strays = out.chunks_mut(1).zip(first..).filter(|(cell, _)| cell[0] == u64::MAX);
+                strays.try_for_each(|(cell, at)| self.number(indices, first_index, at, cell))
+            }
+        }
     }
 }
 

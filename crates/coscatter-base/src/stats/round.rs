@@ -67,7 +67,7 @@ pub struct Stats {
 
     /// Values that the caller submitted.
     pub writes: u64,
-    /// Entries left after this rank combined its own writes.
+    /// Entries left after this rank combined its writes. Those that went straight into its block's accumulators make none.
     pub entries_combined: u64,
     /// Entries that this rank sent to other hosts, after merging those of its host.
     pub entries_sent: u64,

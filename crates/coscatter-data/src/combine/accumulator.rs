@@ -8,7 +8,7 @@ use super::run::{Entry, Run};
 use super::sum::limbs::{Limbs, Scale};
 use super::sum::{self, ExactSum};
 use super::table::{Dense, NoMemory, Table};
-use super::writes::Writes;
+use super::writes::{Pick, Writes};
 use coscatter_base::{Op, Type};
 use coscatter_os::cpu::at_full_speed;
 
@@ -91,6 +91,10 @@ impl Accumulator {
         Ok(Accumulator { op, ty, slots, table, is_populated: false })
     }
 
+    pub(super) fn kind(&self) -> (Op, Type, usize) {
+        (self.op, self.ty, self.slots)
+    }
+
     /// The number of slots.
     pub fn slots(&self) -> usize {
         self.slots
@@ -112,22 +116,47 @@ impl Accumulator {
         with_table!(&mut self.table, table => table.add((&slots[..count], &words[..count])))
     }
 
+    /// Adds the `values` that are picked, which are as the caller gave them. Only a float sum needs to know whether any `may_be_nan`.
+    pub(crate) fn add_picked<T: Element>(
+        &mut self,
+        picks: &[Pick],
+        values: &[T],
+        may_be_nan: bool,
+    ) -> Result<(), NoMemory> {
+        if size_of::<T>() == size_of::<u64>() && !may_be_nan {
+            // Such values differ from their words only in their NaNs.
+            return with_table!(&mut self.table, table => table.add((picks, bytemuck::cast_slice(values))));
+        }
+        let (mut slots, mut words) = ([0; 256], [0; 256]);
+        picks.chunks(slots.len()).try_for_each(|picks| {
+            for ((slot, word), pick) in slots.iter_mut().zip(&mut words).zip(picks) {
+                (*slot, *word) = (pick.offset.into(), values[usize::from(pick.place)].to_word());
+            }
+            self.add_columns(&slots[..picks.len()], &words)
+        })
+    }
+
     /// Adds the entries of a run, extras included.
     pub fn add_run(&mut self, run: &Run) -> Result<(), NoMemory> {
         self.add_columns(&run.slots, &run.words)?;
         self.add_columns(&run.extra_slots, &run.extra_words)
     }
 
-    /// The limbs of an exact sum, to which the caller adds terms that `scale` has split. None if it has another scale, or planes.
+    /// The memory of its slots, for [`Tiles`](super::Tiles) to merge terms into. None for a sum that has another scale, or planes.
     ///
-    /// The caller must [`carry`](Self::carry) a slot that is full within `MOST_UNCHECKED_TERMS`.
-    pub fn limbs(&mut self, scale: Scale) -> Option<&mut [Limbs]> {
-        if let AnyTable::Exact(sums) = &mut self.table { sums.limbs(scale) } else { None }
+    /// The caller must [`settle`](Self::settle) limbs that are full and a state that is zero, and at last [`mark_states`](Self::mark_states).
+    pub(super) fn states(&mut self, scale: Scale) -> Option<&mut [u64]> {
+        with_table!(&mut self.table, table => table.states(scale))
     }
 
-    /// Makes room for more terms in the limbs of a slot, if they are full.
-    pub fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
-        if let AnyTable::Exact(sums) = &mut self.table { sums.carry(slot) } else { Ok(()) }
+    /// Makes room for more terms in a slot that has had some, and makes sure that it counts as touched.
+    pub(super) fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
+        with_table!(&mut self.table, table => table.settle(slot))
+    }
+
+    /// Counts each slot as touched whose state is not zero.
+    pub(super) fn mark_states(&mut self) {
+        with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.mark_states()));
     }
 
     /// Starts to fetch the first of some entries. Call it a page ahead, or each [`add`](Self::add) begins by waiting for DRAM.

@@ -2,6 +2,7 @@
 
 use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
+use super::sum::limbs::Scale;
 use super::table::{Dense, NoMemory, Table, table};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Write, Writes, slot_mask};
@@ -161,6 +162,26 @@ impl<F: Fold> Table for Folded<F> {
             },
         );
         Ok(())
+    }
+
+    fn states(&mut self, _: Scale) -> Option<&mut [u64]> {
+        Some(&mut self.states)
+    }
+
+    fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
+        mark(self.touched.words(), slot);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn mark_states(&mut self) {
+        for (states, touched) in self.states.as_chunks::<64>().0.iter().zip(self.touched.words()) {
+            let mut bits = 0;
+            for (at, &state) in states.iter().enumerate() {
+                bits |= u64::from(state != 0) << at;
+            }
+            *touched |= bits;
+        }
     }
 
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {

@@ -8,8 +8,9 @@
 
 use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
+use super::sum::limbs::Scale;
 use super::table::{Dense, NoMemory, Table, table};
-use super::touched::{Touched, ones};
+use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
 use bytemuck::{Pod, Zeroable};
 use coscatter_base::{Op, Type};
@@ -84,7 +85,7 @@ impl Order {
     }
 
     #[inline(always)]
-    fn key(self, pair: [u64; 2]) -> u128 {
+    pub fn key(self, pair: [u64; 2]) -> u128 {
         let [value, payload] = pair.map(|bits| bits << self.shift);
         let is_nan = self.float.is_some_and(|[infinity, _]| value & !SIGN > infinity);
         let high = if is_nan { u64::MAX } else { self.ordered(value) ^ self.flip };
@@ -136,6 +137,23 @@ impl Table for Winners {
             },
         );
         Ok(())
+    }
+
+    fn states(&mut self, _: Scale) -> Option<&mut [u64]> {
+        Some(bytemuck::cast_slice_mut(&mut self.keys))
+    }
+
+    fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
+        mark(self.touched.words(), slot);
+        Ok(())
+    }
+
+    fn mark_states(&mut self) {
+        for (keys, touched) in self.keys.chunks(32).zip(self.touched.words()) {
+            keys.iter()
+                .enumerate()
+                .for_each(|(at, &key)| *touched |= (0b11 * u64::from(key != 0)) << (2 * at));
+        }
     }
 
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {

@@ -15,6 +15,7 @@ mod run;
 mod sorter;
 mod sum;
 mod table;
+mod tiles;
 mod touched;
 mod writes;
 
@@ -27,4 +28,6 @@ pub use piece::Piece;
 pub use run::{Entry, Run};
 pub(crate) use sorter::Sorter;
 pub use table::NoMemory;
+pub(crate) use tiles::{BATCH_WRITES, Tiles};
 pub(crate) use touched::list_slots;
+pub(crate) use writes::Pick;

@@ -96,6 +96,37 @@ impl Writes for (&[u32], &[u64]) {
     fn fetch(self, _: usize) {}
 }
 
+/// Where a value lies among up to 65,536, and the low bits of where it goes in its owner's block.
+#[derive(Clone, Copy)]
+pub(crate) struct Pick {
+    pub place: u16,
+    pub offset: u16,
+}
+
+/// Picks, and the words that they pick from.
+impl Writes for (&[Pick], &[u64]) {
+    #[inline(always)]
+    fn len(self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    fn split_at(self, count: usize) -> (Self, Self) {
+        let (first, rest) = self.0.split_at(count);
+        ((first, self.1), (rest, self.1))
+    }
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self.0[at].offset.into(), self.1[usize::from(self.0[at].place)])
+    }
+
+    #[inline(always)]
+    fn fetch(self, at: usize) {
+        prefetch(self.0.as_ptr(), 2 * at);
+    }
+}
+
 /// The mask that takes a slot modulo the length of `table`. It also shows the compiler that the index is in bounds.
 #[inline(always)]
 pub(super) fn slot_mask<T>(table: &[T]) -> usize {

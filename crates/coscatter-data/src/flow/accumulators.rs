@@ -6,7 +6,7 @@
 //! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to before
 //! the next look. Few tables ever outgrow their limbs, so until one does, that is the growth of the two that are being added to.
 
-use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
+use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES, own_slot_bytes};
 use super::context::{Context, QUANTUM};
 use super::error::ExchangeError;
 use crate::combine::{Accumulator, NEW_SLOT_BYTES, REMEMBERED_ROUNDS, Run};
@@ -24,6 +24,8 @@ pub(crate) enum Use {
     Combining,
     /// Holds any sum.
     Merging,
+    /// Takes a rank's own writes, in any sweep. It can grow only once it lies in the merger's band.
+    Own,
 }
 
 /// Tables of one kind can stand in for each other. The number is that of their slots.
@@ -46,7 +48,7 @@ pub(crate) struct Accumulators {
     spare: BTreeMap<Kind, Spares>,
     spare_bytes: usize,
     /// By [`Use`].
-    used_slots: [usize; 2],
+    used_slots: [usize; 3],
     /// Whether a merger's table has been seen with planes in this round.
     has_grown: bool,
     round: usize,
@@ -54,6 +56,8 @@ pub(crate) struct Accumulators {
     is_stocking: bool,
     /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
     rooms: [u64; REMEMBERED_ROUNDS],
+    /// What the pool adds to that room in this round.
+    pub ceded_bytes: usize,
 }
 
 /// An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
@@ -72,7 +76,7 @@ impl Accumulators {
         let room =
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 2], false);
+        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 3], false);
         self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(job_config.spare_bytes() as u64);
     }
 
@@ -196,6 +200,8 @@ impl Accumulators {
     pub fn put(&mut self, context: &Context, table: Accumulator, usage: Use, was_filled: bool) {
         self.used_slots[usage as usize] -= table.slots();
         self.spare_bytes += table.bytes();
+        let has_grown = table.bytes() as u64 > table.slots() as u64 * own_slot_bytes(&context.spec);
+        let usage = if usage == Use::Own && has_grown { Use::Merging } else { usage };
         let spares = self.spares(context, table.slots(), usage);
         spares.filled += usize::from(was_filled);
         spares.tables.push(table);
@@ -206,8 +212,10 @@ impl Accumulators {
     }
 
     fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
-        let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
+        let ([combining, merging, own], listed) =
+            (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
+        let merging = merging + own;
         let growing =
             if self.has_grown { merging } else { merging.min(2 * context.routes.tiling.slots() as u64) };
         let merging_bytes =
@@ -215,7 +223,7 @@ impl Accumulators {
         let tables = combining * COMBINING_SLOT_BYTES as u64 + merging_bytes;
         let bytes =
             (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(context.band_slots() * listed);
-        self.rooms.iter().any(|&room| bytes <= room)
+        self.rooms.iter().any(|&room| bytes <= room.saturating_add(self.ceded_bytes as u64))
     }
 
     /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.

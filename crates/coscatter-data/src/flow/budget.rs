@@ -37,6 +37,18 @@ fn merging_slot_bytes(spec: &Spec, span_bits: u32) -> u64 {
     (combine::slot_bytes(spec.op, spec.ty, span_bits) + LISTED_SLOT_BYTES) as u64
 }
 
+/// What a slot takes in a table of a rank's own writes.
+pub(crate) fn own_slot_bytes(spec: &Spec) -> u64 {
+    combine::slot_bytes(spec.op, spec.ty, Exponents::WIDEST_SPAN).min(combine::NEW_SLOT_BYTES) as u64
+}
+
+/// The room for such tables: what a merger does not need for a sweep and a half, whatever the values.
+pub(crate) fn own_bytes(job_config: &JobConfig, spec: &Spec, tiling: &Tiling) -> u64 {
+    let least =
+        (tiling.sweep_values() / 2 * 3).saturating_mul(merging_slot_bytes(spec, Exponents::WIDEST_SPAN));
+    merging_bytes(job_config, tiling.layout(), tiling.slots() as u64).saturating_sub(least)
+}
+
 /// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
 pub(crate) fn tiling(job_config: &JobConfig, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let block_values = layout.largest_block().checked_mul(layout.components().into())?;
@@ -84,7 +96,8 @@ impl Budget {
         plan: &Plan,
     ) -> Result<(Budget, Routes), Malformed> {
         let slot_bytes = merging_slot_bytes(spec, plan.exponents.span());
-        let bytes = merging_bytes(&settings.job_config, tiling.layout(), tiling.slots() as u64);
+        let own = plan.own_bytes.min(own_bytes(&settings.job_config, spec, tiling));
+        let bytes = merging_bytes(&settings.job_config, tiling.layout(), tiling.slots() as u64) - own;
         // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
         let aggregates_wide_sums = wider > 0;
@@ -93,7 +106,10 @@ impl Budget {
         let freed = if source_has_no_table { tiling.slots() * COMBINING_SLOT_BYTES } else { 0 };
         let slots = bytes.saturating_add(freed as u64).saturating_sub(wider) / slot_bytes;
         let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
-        let band = (slots / routes.sweep_slots()).clamp(1, tiling.sweeps().into()) as u32;
+        // A band of all sweeps has the tables of a rank's own writes among its own.
+        let (sweeps, has_all) =
+            (u64::from(tiling.sweeps()), (slots + own / slot_bytes) / routes.sweep_slots());
+        let band = if has_all >= sweeps { sweeps } else { (slots / routes.sweep_slots()).max(1) } as u32;
         Ok((Budget { band, lap: 1, aggregates_wide_sums, source_has_no_table, slot_bytes }, routes))
     }
 }

@@ -175,6 +175,11 @@ impl Tally {
         self.received[at] = self.received[at].saturating_add(entries);
     }
 
+    /// Whether any totals have come. They follow the plan, so the routes are then final.
+    pub fn has_totals(&self) -> bool {
+        !self.expected.is_empty()
+    }
+
     /// Whether all of a step has come.
     pub fn is_complete(&self, step: Step) -> Result<bool, Malformed> {
         let at = self.number(step) as usize;

@@ -37,6 +37,11 @@ impl Exponents {
         (self.least, self.greatest) = (self.least.min(other.least), self.greatest.max(other.greatest));
     }
 
+    /// Whether any is an infinity or a NaN.
+    pub fn has_special(&self) -> bool {
+        self.greatest == 0x7ff
+    }
+
     /// The binary places within which all their digits lie.
     pub fn span(&self) -> u32 {
         (u32::from(self.greatest.saturating_sub(self.least)) + f64::MANTISSA_DIGITS)

@@ -13,6 +13,8 @@ pub struct Plan {
     form: Form,
     /// Those of all the round's values, which bound the memory of a sum.
     pub exponents: Exponents,
+    /// The most that any rank holds in tables of its own writes. That comes out of a merger's room.
+    pub own_bytes: u64,
     /// Those by which the merging was shared out.
     pub weights: Weights,
     /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
@@ -96,7 +98,13 @@ impl Plan {
 
     /// This remembered plan, in the round of a plan that says [`Reuse::AsBefore`].
     pub(crate) fn renewed(&self, now: &Plan) -> Plan {
-        Plan { exponents: now.exponents, fan_in: now.fan_in, uses: self.uses + 1, ..self.clone() }
+        Plan {
+            exponents: now.exponents,
+            own_bytes: now.own_bytes,
+            fan_in: now.fan_in,
+            uses: self.uses + 1,
+            ..self.clone()
+        }
     }
 
     /// The memory that its moves take.

@@ -68,6 +68,7 @@ struct Open {
     bucket: Bucket,
     listed: Vec<Entry>,
     table: Option<Accumulator>,
+    usage: Use,
     entries: usize,
     counted: u64,
     /// How long its list may grow before it is [compacted](Open::compact), if memory is short.
@@ -218,6 +219,25 @@ impl Merger {
             tally.receive(Step::Sweep(sweep), header.counted);
         }
         Ok(())
+    }
+
+    /// Takes a table of this rank's own writes for that of their tile, before it has added anything to that.
+    pub fn adopt(&mut self, context: &Context, position: u64, table: Accumulator) -> Result<(), Malformed> {
+        let (bucket, _) = self.bucket(context, position)?;
+        // No plan may come after this either.
+        self.has_finished_any = true;
+        self.held_bytes += table.bytes();
+        let (listed, table) = (Vec::new(), Some(table));
+        let open = Open {
+            bucket,
+            listed,
+            table,
+            usage: Use::Own,
+            entries: bucket.width,
+            counted: 0,
+            compact_at: usize::MAX,
+        };
+        self.open.insert(position, open).map_or(Ok(()), |_| Err(Malformed("a tile has two tables")))
     }
 
     /// Takes the place of one that began before a plan that moves something.
@@ -400,6 +420,7 @@ impl Merger {
             bucket,
             listed: Vec::new(),
             table: None,
+            usage: Use::Merging,
             entries: 0,
             counted: 0,
             compact_at: 4 * FIRST_LISTED_ENTRIES,
@@ -483,16 +504,16 @@ impl Merger {
             return Ok(0);
         };
         self.held_bytes -= open.bytes();
-        let (&Open { bucket, entries, counted, .. }, was_filled) = (&open, open.table.is_some());
+        let (&Open { bucket, entries, counted, usage, .. }, was_filled) = (&open, open.table.is_some());
         tools.owner.deliver(
             context,
             tools.outbox,
             (&bucket, entries, counted),
             (open.table(context, tools.accumulators)?, &mut self.run),
         )?;
-        open.table
-            .into_iter()
-            .for_each(|table| tools.accumulators.put(context, table, Use::Merging, was_filled));
+        open.table.into_iter().for_each(|table| {
+            tools.accumulators.put(context, table, usage, was_filled && usage == Use::Merging)
+        });
         Ok(2 * entries.min(bucket.width))
     }
 

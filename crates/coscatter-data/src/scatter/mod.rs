@@ -125,15 +125,17 @@ impl Exchange {
     ) -> Result<Exchange, ExchangeError> {
         deposit.check(settings.job_config.size)?;
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
-        workspace.accumulators.begin_round(&context);
         let mut routed = Routed::new(&context, name, workspace.messages.clone());
         let (visit, dictionary) =
             deposit.pattern.map(|pattern| PatternUse::begin(&context, name, pattern)).unzip();
         routed.outbox.dictionary = dictionary.unwrap_or_default();
         let order = visit.as_ref().map(PatternUse::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
+        let source = Source::new(&context, (name.1, deposit.input, may_start_early), order, memory);
+        workspace.accumulators.begin_round(&context);
+        workspace.accumulators.ceded_bytes = source.ceded_bytes;
         Ok(Exchange {
-            source: Source::new(&context, (name.1, deposit.input, may_start_early), order, memory),
+            source,
             routed,
             visit,
             owner: Owner::new(&context, &workspace.recycler),
@@ -274,8 +276,15 @@ impl Exchange {
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
         let may_lead = !has_fed_link || outbox.link.is_fast;
         let is_paused = !aggregator.has_more(context, outbox, inboxes);
+        // What others have sent may be void until then, and could not be taken out of a table again.
+        let has_heard_all = context.topology().hosts() == 1 && inboxes[Stage::Merger].has_heard_all();
+        if context.is_planned || tally.has_totals() || has_heard_all {
+            self.source
+                .take_own_tables()
+                .try_for_each(|(position, table)| merger.adopt(context, position, table))?;
+        }
         // A table that is opened before the plan needs room for any values, for which spare ones would be freed.
-        if context.is_planned || self.source.is_early {
+        if (context.is_planned || self.source.is_early) && !self.source.has_own_tables() {
             let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }

@@ -45,13 +45,20 @@ impl Neighbourhood {
     }
 
     /// Names the hosts of these spans' mergers, and says whether they exceed this rank's share of any link or merger.
-    pub fn needs_plan(&mut self, context: &Context, routed: &[(Span, Rank)], link_is_fast: bool) -> bool {
+    /// So many `own` values have needed no spans.
+    pub fn needs_plan(
+        &mut self,
+        context: &Context,
+        (routed, own): (&[(Span, Rank)], usize),
+        link_is_fast: bool,
+    ) -> bool {
         let (topology, near) = (context.topology(), context.neighbours().len());
         let (mut by_host, mut by_local_rank) = (BTreeMap::<Host, usize>::new(), vec![0; near]);
-        for &(Span { extent, .. }, merger) in routed {
-            *by_host.entry(topology.host(merger)).or_default() += extent.len as usize;
+        let routed = routed.iter().map(|&(span, merger)| (span.extent.len as usize, merger));
+        for (entries, merger) in routed.chain((own > 0).then_some((own, context.me()))) {
+            *by_host.entry(topology.host(merger)).or_default() += entries;
             if context.is_near(merger) {
-                by_local_rank[topology.local_rank(merger)] += extent.len as usize;
+                by_local_rank[topology.local_rank(merger)] += entries;
             }
         }
         // A far corner is not written to in every round, so earlier neighbours stay while there is room.

@@ -13,6 +13,7 @@ mod input;
 mod lender;
 mod order;
 mod output;
+mod own;
 mod partitioner;
 mod passes;
 mod pool;
@@ -40,6 +41,7 @@ use super::flow::message::{Span, Stage};
 use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
 use super::flow::tally::{Step, Tally};
+use crate::combine::Accumulator;
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
@@ -47,6 +49,7 @@ use coscatter_os::Region;
 use early::Neighbourhood;
 use input::Observer;
 use lender::Lender;
+use own::{Leftovers, Own, Picked, Reader, Room};
 use partitioner::Partitioner;
 use pool::Pool;
 use radix::Buffer;
@@ -61,6 +64,8 @@ pub struct SourceReport {
     pub sample: Option<Sample>,
     /// The range of its values' exponents.
     pub exponents: Exponents,
+    /// What it holds in tables of its own writes.
+    pub own_bytes: u64,
     /// It has not set off early, and waits for a plan.
     pub needs_plan: bool,
     /// The hosts that the rank writes to, if it knows that they are few.
@@ -73,6 +78,7 @@ pub struct SourceReport {
 #[derive(Default)]
 pub(crate) struct Kept {
     buffers: Vec<Buffer>,
+    leftovers: Leftovers,
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
@@ -104,11 +110,18 @@ pub(crate) struct Source {
     /// Whether it may hand over before there is a plan.
     pub is_early: bool,
     neighbourhood: Neighbourhood,
+    own: Own,
+    /// What the pool has given up to accumulators.
+    pub ceded_bytes: usize,
+    /// If most of an array's or a callback's writes are its own.
+    reader: Option<Box<Reader>>,
     partitioner: Partitioner,
     pool: Pool,
     cutter: Cutter,
     lender: Lender,
     lot: Option<Lot>,
+    /// What the last lot has left for later, since the sums of a moved tile must go first.
+    rest: Option<Staged>,
     /// Whether the findings have been made, and whether any lot has left.
     has_found: bool,
     has_handed_over: bool,
@@ -119,24 +132,39 @@ impl Source {
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
         pattern: Option<(Arc<Order>, bool)>,
-        (region, Kept { buffers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
         let expected = input.expected_values();
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
+        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
+        let room = Room::new(context, if region.may_free_pages() { pool_bytes } else { 0 });
+        let picked =
+            pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
+        let reader = if pattern.is_none() {
+            Reader::new(context, (&*input, values), room.tables(), leftovers).map(Box::new)
+        } else {
+            None
+        };
+        let values = reader.as_ref().map_or(values, |reader| reader.expected_values(values));
+        let is_chunked = expected.is_some() || reader.is_some();
         let is_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
-        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
+        let tables = reader.as_ref().map_or(picked.most_tables(), |reader| reader.most_tables());
+        let ceded_bytes =
+            Pool::cede((&region, pool_bytes), room.bytes_from_pool(tables), values - picked.values());
         let (is_sampled, pool_entries) =
-            (pattern.is_none() && (!is_early || expected.is_some()), Pool::capacity(pool_bytes));
+            (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(pool_bytes - ceded_bytes));
         let (partitioner, page_entries) =
-            Partitioner::new(context, (values, expected.is_some()), pattern, pool_entries, buffers);
+            Partitioner::new(context, (values, is_chunked), pattern, pool_entries, buffers);
+        let mut exponents = Exponents::default();
+        reader.iter().for_each(|reader| exponents.add_all(&reader.extremes()));
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.
             sampler: if is_sampled { sampler(context, round, values) } else { None },
-            exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
+            exponents: (spec.op == Op::Sum && spec.ty.is_float()).then_some(exponents),
         };
-        Source {
+        let mut source = Source {
             binades: expected.map(|_| input::binades(input.writes().values)),
             input: Some(input),
             round,
@@ -144,6 +172,9 @@ impl Source {
             source_report: None,
             is_early,
             neighbourhood: neighbourhood.next_round(),
+            own: Own::default(),
+            ceded_bytes,
+            reader,
             partitioner,
             pool: Pool::new(
                 (region, pool_bytes),
@@ -153,9 +184,17 @@ impl Source {
             cutter: std::mem::take(cutter),
             lender: Lender::new(context),
             lot: None,
+            rest: None,
             has_found: false,
             has_handed_over: false,
+        };
+        if let Partitioner::Replay(replay, _) = &mut source.partitioner {
+            replay.picked = picked;
         }
+        if tables > 0 {
+            source.own.expect_tables(context, &mut source.pool);
+        }
+        source
     }
 
     /// Does one quantum of work, if there is any.
@@ -167,20 +206,9 @@ impl Source {
     ) -> Result<bool, ExchangeError> {
         self.pool.prefault();
         let mut worked = false;
-        if let Some(input) = self.input.as_deref_mut().filter(|_| self.lot.is_none()) {
-            let observer = Some(&mut self.observer).filter(|_| !self.has_found);
-            let to = (&mut self.pool, &mut outbox.stats);
+        if self.lot.is_none() && (self.holds_input() || self.rest.is_some()) {
             let staged;
-            (worked, staged) = match &mut self.partitioner {
-                Partitioner::Passes(it) => {
-                    it.work((context, outbox.link.is_fast), (input, observer, None), to)?
-                }
-                Partitioner::Replay(it, _) => it.scatter(
-                    context,
-                    (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
-                    to,
-                ),
-            };
+            (worked, staged) = self.stage(context, outbox, accumulators)?;
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps()
@@ -194,12 +222,15 @@ impl Source {
         let Some(mut lot) = self.lot.take() else { return Ok(worked) };
         if lot.thin.is_none() {
             worked = true;
+            if self.own.has_moved() && self.rest.is_none() && lot.next == 0 {
+                self.rest = self.own.drain_into(context, (&mut self.pool, accumulators), &mut lot.staged);
+            }
             self.route(context, accumulators, &mut lot)?;
             if lot.next == lot.staged.spans.len() {
                 // Should a plan move anything after all, the lot will need as many pages again.
                 self.is_early = self.is_early
                     && lot.routed.len() <= self.pool.free_pages()
-                    && !self.neighbourhood.needs_plan(context, &lot.routed, link_is_fast);
+                    && !self.neighbourhood.needs_plan(context, (&lot.routed, self.own.values), link_is_fast);
                 self.finish_reading(context, lot.staged.until)?;
                 self.count(context, outbox, tally, &mut lot);
             }
@@ -212,6 +243,55 @@ impl Source {
         self.has_handed_over |= lot.thin.is_some() && context.is_planned;
         self.lot = Some(lot).filter(|lot| lot.thin.is_none() || !context.is_planned);
         Ok(worked)
+    }
+
+    /// Does one quantum of partitioning. Says whether it could, and gives the pages of a lot if they are ready.
+    fn stage(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        accumulators: &mut Accumulators,
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
+        let Some(input) = self.input.as_deref_mut().filter(|_| self.rest.is_none()) else {
+            let rest = self.rest.take_if(|_| self.own.reserve_page(context, &mut self.pool));
+            return Ok((rest.is_some(), rest));
+        };
+        let mut observer = Some(&mut self.observer).filter(|_| !self.has_found);
+        let (link, pool, stats) = ((context, outbox.link.is_fast), &mut self.pool, &mut outbox.stats);
+        match (&mut self.partitioner, &mut self.reader) {
+            (Partitioner::Passes(it), None) => it.work(link, (input, observer, None), (pool, stats)),
+            (Partitioner::Passes(it), Some(reader)) => loop {
+                let (worked, staged) = it.work(
+                    link,
+                    (
+                        &mut reader.over(context, input, (&mut self.own, accumulators)),
+                        observer.as_deref_mut(),
+                        None,
+                    ),
+                    (pool, stats),
+                )?;
+                stats.writes = (it.written + self.own.values) as u64;
+                if reader.ends_quantum() || !worked || staged.is_some() {
+                    break Ok((worked, staged));
+                }
+            },
+            (Partitioner::Replay(it, _), _) => it.scatter(
+                context,
+                (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
+                (&mut self.own, accumulators),
+                (pool, stats),
+            ),
+        }
+    }
+
+    /// Whether it has, or will have, tables that the merger must adopt before it adds anything.
+    pub fn has_own_tables(&self) -> bool {
+        self.own.has_staying()
+    }
+
+    /// Those tables, each with its tile's position. The routes must be final.
+    pub fn take_own_tables(&mut self) -> impl Iterator<Item = (u64, Accumulator)> {
+        self.own.take_staying()
     }
 
     /// Makes the findings, unless it has, and says so. With the last sweep, it lets go of the input.
@@ -239,6 +319,7 @@ impl Source {
             self.source_report = Some(SourceReport {
                 sample,
                 exponents,
+                own_bytes: self.own.bytes() as u64,
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 pattern_version: PatternVersion::Mixed,
@@ -261,6 +342,7 @@ impl Source {
     /// The plan has moved something, so the first lot is routed again.
     pub fn reroute(&mut self, context: &Context, stats: &mut Stats) {
         self.lender = Lender::new(context);
+        self.own.reroute(context);
         if let Some(lot) = &mut self.lot {
             // Routing writes over the pages, and ranks that have yet to hear of the plan may still be reading them.
             for (span, _) in lot.routed.iter_mut().filter(|_| lot.has_left) {
@@ -319,7 +401,7 @@ impl Source {
 
     /// Chooses the ways, and tells the tally what each relay, each merger and each owner has to expect.
     fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
-        let is_everything = !self.has_handed_over && self.input.is_none();
+        let is_everything = !self.has_handed_over && !self.needs_pages();
         let thin = if is_everything { gateway::thin_ways(context, &lot.routed) } else { BTreeMap::new() };
         for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
             let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
@@ -356,7 +438,7 @@ impl Source {
                 .extend(spans.iter().map(|&(span, _)| span));
         }
         // Once the input is read, pages are not used again, and need no account.
-        if self.holds_input() {
+        if self.needs_pages() {
             lot.routed.iter().for_each(|(span, _)| self.pool.lend(span.extent));
         }
         for (local_rank, lists) in lists.into_iter().enumerate() {
@@ -371,7 +453,7 @@ impl Source {
         reader: Rank,
         counts: [u32; Stage::ALL.len()],
     ) -> Result<(), Malformed> {
-        let (local_rank, needs_pages) = (context.topology().local_rank(reader), self.holds_input());
+        let (local_rank, needs_pages) = (context.topology().local_rank(reader), self.needs_pages());
         self.lender.take_back((context, outbox), (local_rank, counts), |extent| {
             if needs_pages {
                 self.pool.take_back(extent)
@@ -383,17 +465,22 @@ impl Source {
         self.input.is_some()
     }
 
+    fn needs_pages(&self) -> bool {
+        self.holds_input() || self.own.has_moved()
+    }
+
     /// Whether everything has been lent.
     pub fn is_done(&self) -> bool {
-        self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.has_left)
+        !self.needs_pages() && self.lot.as_ref().is_none_or(|lot| lot.has_left)
     }
 
     pub fn bytes(&self) -> usize {
-        self.pool.bytes()
+        self.pool.bytes() + self.own.bytes()
     }
 
     pub fn end(mut self, kept: &mut Kept) {
         (kept.buffers, kept.neighbourhood) = (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
+        self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

@@ -5,22 +5,17 @@
 //!
 //! Invariant: a chunk's stretches are in the order of their tiles, and hold each of its values once.
 
+use crate::combine::Pick;
 use crate::flow::budget;
 use crate::flow::error::ExchangeError;
 use crate::plan::{Sample, Sampler, Tiling};
 use coscatter_base::{BadInput, Host, JobConfig, Layout, Op, Policy, Rank, Round, Spec, Type};
+use std::ops::Range;
 
 /// The values of a chunk fit the second-level cache, and their places have 16 bits.
 pub(super) const CHUNK_VALUES: usize = 1 << 16;
 /// The indices that are checked at a time.
 const BATCH: usize = 128;
-
-/// Where a value lies in its chunk, and the low bits of where it goes in its owner's block.
-#[derive(Clone, Copy)]
-pub(super) struct Pick {
-    pub place: u16,
-    pub offset: u16,
-}
 
 /// So many consecutive picks are for one of the order's `tiles`.
 #[derive(Clone, Copy)]
@@ -148,6 +143,12 @@ impl Order {
             }
         }
         Ok(cells)
+    }
+
+    /// The values of a chunk, and its stretches.
+    pub(super) fn chunk(&self, nth: usize) -> (Range<usize>, Range<usize>) {
+        let end = self.firsts.get(nth + 1).copied().unwrap_or(self.stretches.len());
+        (nth * CHUNK_VALUES..self.values().min((nth + 1) * CHUNK_VALUES), self.firsts[nth]..end)
     }
 
     /// How many values a round needs.

@@ -65,7 +65,18 @@ impl Pool {
         (bytes / size_of::<Entry>()).min(MOST_ENTRIES)
     }
 
-    /// Takes over the first `pool_bytes` of the region. No earlier round can commit any more, so nobody needs what it held.
+    /// Gives up the memory at the end of a pool, so that tables may take the `wanted` bytes. Says how much is given up.
+    ///
+    /// What earlier rounds wanted stays so, unless this one needs it for its `entries`. So rounds that take turns free and map nothing.
+    pub fn cede((region, pool_bytes): (&Region, usize), wanted: usize, entries: usize) -> usize {
+        let usable = region.usable_bytes().min(pool_bytes);
+        let ceded =
+            if entries <= Pool::capacity(usable) / 2 { wanted.max(pool_bytes - usable) } else { wanted };
+        region.limit(if ceded == 0 { region.bytes() } else { pool_bytes - ceded });
+        ceded
+    }
+
+    /// Takes over the first `pool_bytes` of the region, as far as they are usable. No earlier round can commit any more, so nobody needs what it held.
     ///
     /// The `readers` are the claims of the last round, and the number of local ranks.
     pub fn new(
@@ -74,10 +85,14 @@ impl Pool {
         readers: (Claims, usize),
     ) -> Pool {
         assert!(page_entries.is_power_of_two() && pool_bytes <= region.bytes());
-        let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(pool_bytes) / page_entries);
+        let (shift, most_pages) =
+            (page_entries.ilog2(), Pool::capacity(pool_bytes.min(region.usable_bytes())) / page_entries);
         let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
         let pool_bytes = pool_bytes.min(bytes(MOST_ENTRIES));
-        let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
+        let stripes = Stripes::new(
+            readers,
+            [pool_bytes, region.usable_bytes(), bytes(page_entries), bytes(input_entries)],
+        );
         let pages = Vec::new();
         Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
     }

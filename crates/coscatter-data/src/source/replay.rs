@@ -6,12 +6,16 @@
 //! Invariant: lots take the tiles in order, and a tile's values in the order of their chunks. So a lot leaves at most one sweep open.
 
 use super::buckets::Cutter;
-use super::order::{CHUNK_VALUES, Order};
+use super::order::Order;
+use super::own::{Own, Picked};
 use super::passes::{SPAN_BYTES, Staged};
 use super::pool::Pool;
 use super::radix::BUFFER_ENTRIES;
 use super::words::{Deposit, Places, Words};
+use crate::combine::Element;
+use crate::flow::accumulators::Accumulators;
 use crate::flow::context::{Context, QUANTUM};
+use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::plan::{Bucket, Exponents, Sample};
 use coscatter_base::{Stats, Values};
@@ -70,6 +74,7 @@ pub(super) struct Replay {
     cursors: Vec<Cursor>,
     lot: Option<Lot>,
     cutter: Cutter,
+    pub picked: Picked,
 }
 
 impl Replay {
@@ -89,6 +94,7 @@ impl Replay {
         let page_entries = page_entries.min(order.values() / 4).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES);
         let cursors = order.firsts.iter().map(|&stretch| Cursor { stretch, taken: 0, pick: 0 }).collect();
         let replay = Replay {
+            picked: Picked::default(),
             order,
             is_sampled,
             most_entries,
@@ -126,7 +132,8 @@ impl Replay {
             && shares.len() < self.most_tiles
         {
             let (tile, taken) = self.next;
-            let is_own = answers_own && self.order.place(tile).0 == context.me();
+            let is_own =
+                if answers_own { self.order.place(tile).0 == context.me() } else { self.picked.takes(tile) };
             let left = if is_own { values } else { room.min(values - taken) };
             shares.push(Share {
                 position: self.position(context, tile),
@@ -154,16 +161,31 @@ impl Replay {
         &mut self,
         context: &Context,
         (values, exponents): (Values, Option<&mut Exponents>),
+        own: (&mut Own, &mut Accumulators),
         to: (&mut Pool, &mut Stats),
-    ) -> (bool, Option<Staged>) {
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
         match if context.spec.op.takes_pairs() { values.bits() } else { values } {
-            Values::F32(all) => self.work(context, Deposit { all, exponents }, to),
-            Values::F64(all) => self.work(context, Deposit { all, exponents }, to),
-            Values::I32(all) => self.work(context, Deposit { all, exponents }, to),
-            Values::I64(all) => self.work(context, Deposit { all, exponents }, to),
-            Values::U32(all) => self.work(context, Deposit { all, exponents }, to),
-            Values::U64(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::F32(all) => self.deposit(context, Deposit { all, exponents }, own, to),
+            Values::F64(all) => self.deposit(context, Deposit { all, exponents }, own, to),
+            Values::I32(all) => self.deposit(context, Deposit { all, exponents }, own, to),
+            Values::I64(all) => self.deposit(context, Deposit { all, exponents }, own, to),
+            Values::U32(all) => self.deposit(context, Deposit { all, exponents }, own, to),
+            Values::U64(all) => self.deposit(context, Deposit { all, exponents }, own, to),
         }
+    }
+
+    fn deposit<T: Element>(
+        &mut self,
+        context: &Context,
+        mut deposit: Deposit<T>,
+        (own, accumulators): (&mut Own, &mut Accumulators),
+        to: (&mut Pool, &mut Stats),
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
+        if own.is_expecting {
+            self.picked.work((context, &self.order), &mut deposit, (own, accumulators))?;
+        }
+        deposit.exponents.take_if(|_| self.picked.values() > 0);
+        Ok(if own.is_expecting { (true, None) } else { self.work(context, deposit, to) })
     }
 
     /// The same for a gather, whose words are places in the `output`. Cells of the rank's own `block` are answered at once.
@@ -213,13 +235,13 @@ impl Replay {
     /// Puts what the lot takes of its next chunk, and gives the effort.
     fn put_chunk(&mut self, words: &mut impl Words, (lot, pool, mask): (&mut Lot, &mut Pool, u16)) -> usize {
         let (order, cursor) = (&*self.order, &mut self.cursors[lot.chunks]);
-        let chunk = lot.chunks * CHUNK_VALUES..order.values().min((lot.chunks + 1) * CHUNK_VALUES);
-        let end = order.firsts.get(lot.chunks + 1).copied().unwrap_or(order.stretches.len());
+        let (chunk, Range { end, .. }) = order.chunk(lot.chunks);
         let (picks, stretches) = (&order.picks[chunk.clone()], &order.stretches[..end]);
         lot.chunks += 1;
         let tiles = lot.first_tile..lot.first_tile + lot.shares.len();
         let share_at = move |at: usize| number_in(&tiles, stretches.get(at)?.tile);
-        let (before, takes_all) = (cursor.pick, cursor.pick == 0 && share_at(end - 1).is_some());
+        let (before, takes_all) =
+            (cursor.pick, cursor.pick == 0 && self.picked.values() == 0 && share_at(end - 1).is_some());
         cpu::at_full_speed(
             #[inline(always)]
             || {

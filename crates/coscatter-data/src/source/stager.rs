@@ -58,6 +58,7 @@ impl Stager {
         let may_start_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
+        region.limit(region.bytes());
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
         let pattern = pattern.map(|(order, is_sampled)| (order, is_sampled && is_planned_for(context)));
@@ -140,7 +141,7 @@ impl Stager {
             let tiling = &context.routes.tiling;
             self.is_early = self.may_start_early && self.has_read_all && {
                 let routed = Vec::from_iter(staged.spans.iter().map(|&it| (it, tiling.place(it.position).0)));
-                !self.neighbourhood.needs_plan(context, &routed, conditions.is_known_fast)
+                !self.neighbourhood.needs_plan(context, (&routed, 0), conditions.is_known_fast)
             };
             let lacks_sample = taken.is_none() && !self.is_early && self.partitioner.passes().is_some();
             if let Some(empty) = sampler(context, self.round, values).filter(|_| lacks_sample) {

@@ -68,13 +68,18 @@ pub(super) struct Stripes {
 impl Stripes {
     pub fn new(
         (claims, local_ranks): (Claims, usize),
-        [pool_bytes, page_bytes, input_bytes]: [usize; 3],
+        [pool_bytes, usable_bytes, page_bytes, input_bytes]: [usize; 4],
     ) -> Stripes {
         let shape = (local_ranks, pool_bytes);
         let mut claims = if claims.shape == shape { claims } else { Claims { shape, ..Claims::default() } };
         let steady_bytes = input_bytes.min(claims.most_input_bytes);
         claims.most_input_bytes = input_bytes.max(claims.most_input_bytes);
-        let stripe_bytes = stripe_bytes(pool_bytes, local_ranks);
+        let (stripe_bytes, is_cut) = (stripe_bytes(pool_bytes, local_ranks), usable_bytes < pool_bytes);
+        let pool_bytes = pool_bytes.min(usable_bytes);
+        if is_cut {
+            claims.holders.truncate(pool_bytes.div_ceil(stripe_bytes));
+            claims.stocked_bytes.truncate(pool_bytes.div_ceil(stripe_bytes));
+        }
         let (arenas, is_open) =
             (vec![Arena::default(); local_ranks], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
         let enough = input_bytes.div_ceil(stripe_bytes) + local_ranks;

@@ -1,7 +1,6 @@
 //! What a pattern's entries carry: a scatter's values, or their places in a gather's output. These are `replay`'s inner loops.
 
-use super::order::Pick;
-use crate::combine::{Element, Entry};
+use crate::combine::{Element, Entry, Pick};
 use crate::plan::Exponents;
 use coscatter_os::cpu;
 use std::ops::Range;
@@ -56,9 +55,8 @@ impl<T: Element> Words for Deposit<'_, T> {
         }
     }
 
-    fn answer(&mut self, _: Range<usize>, _: &[Pick], _: u64) {
-        unreachable!("a scatter puts all its values into pages")
-    }
+    /// Those have been added already.
+    fn answer(&mut self, _: Range<usize>, _: &[Pick], _: u64) {}
 }
 
 /// For values of so many bytes.

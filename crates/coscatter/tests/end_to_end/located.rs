@@ -137,7 +137,8 @@ fn pairs_stay_whole_when_hot_cells_overflow_the_pool_and_stream() {
     let cells = (0..600_001).map(|at| 40_001 + noise(at) % 3001).collect();
     let case = Case::<f32>::new(MaxLoc, Layout::blocks(90_001, 3).with_components(2), cells);
     let stats = counts(Policy::Adaptive, &case);
-    assert!(stats.iter().all(|it| it.entries_streamed > 0), "{stats:?}");
+    // Rank 1 owns those cells, and needs no pool for them.
+    assert!(stats.iter().map(|it| it.entries_streamed > 0).eq([true, false, true]), "{stats:?}");
 }
 
 #[test]

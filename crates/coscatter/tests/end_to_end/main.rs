@@ -26,6 +26,7 @@ mod on_demand;
 mod ordinary_users;
 mod output;
 mod outsiders;
+mod own_writes;
 mod patterns;
 mod peaks;
 mod repairs;

@@ -69,6 +69,11 @@ impl Scale {
         Some(Scale::below(top.clamp(TERM_BITS - 51, 2046 + TERM_BITS - 104)))
     }
 
+    /// The double whose last place is the unit, and the one that terms stay below.
+    pub fn extremes(self) -> [f64; 2] {
+        [self.low, self.limit]
+    }
+
     /// What a term adds to its slot, and whether that is right. It is not for a term that is too large, has digits below the unit, or is no number.
     #[inline(always)]
     pub fn split(self, term: f64) -> (Limbs, bool) {

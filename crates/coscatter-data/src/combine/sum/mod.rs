@@ -20,7 +20,7 @@ use super::writes::{Writes, slot_mask};
 use coscatter_base::Type;
 use coscatter_os::Allowance;
 use coscatter_os::cpu::{Simd, at_full_speed};
-use limbs::{Limbs, Scale, ZERO_TERM};
+use limbs::{Scale, ZERO_TERM};
 use planes::Planes;
 use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
 
@@ -83,16 +83,8 @@ impl ExactSum {
         })
     }
 
-    /// See [`Accumulator::limbs`](super::Accumulator::limbs).
-    pub fn limbs(&mut self, scale: Scale) -> Option<&mut [Limbs]> {
-        (!self.planes.is_open() && *self.scale.get_or_insert(scale) == scale).then(|| {
-            self.is_marked = false;
-            self.planes.limbs()
-        })
-    }
-
     /// Makes room in a slot whose limbs are full. A sum that has outgrown them is set aside.
-    pub fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
+    fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
         if self.planes.is_open() {
             return Ok(());
         }
@@ -266,6 +258,20 @@ impl Table for ExactSum {
         }
         Ok(())
     }
+
+    fn states(&mut self, scale: Scale) -> Option<&mut [u64]> {
+        (!self.planes.is_open() && *self.scale.get_or_insert(scale) == scale).then(|| {
+            self.is_marked = false;
+            bytemuck::cast_slice_mut(self.planes.limbs())
+        })
+    }
+
+    fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
+        self.carry(slot)
+    }
+
+    /// Limbs show by themselves what is touched.
+    fn mark_states(&mut self) {}
 
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
         self.drain_lowest(max_entries.max(wide::MOST_WORDS), run)

@@ -55,3 +55,17 @@ pub(super) fn add_fours(
     );
     (count, _mm_extract_epi64::<1>(any))
 }
+
+/// Splits all but the last few `values`. Returns how many, and whether all of those fit.
+#[target_feature(enable = "avx2")]
+pub fn split_fours<T: Copy + Into<f64>>(scale: Scale, values: &[T], terms: &mut [Limbs]) -> (usize, bool) {
+    let mut all_fit = 0b1111;
+    for (values, terms) in values.as_chunks::<4>().0.iter().zip(terms.as_chunks_mut::<4>().0) {
+        let (four, fit) = split_four(
+            scale,
+            cast::<[f64; 4], _>([values[0].into(), values[1].into(), values[2].into(), values[3].into()]),
+        );
+        (*terms, all_fit) = (cast(four), all_fit & fit);
+    }
+    (values.len() / 4 * 4, all_fit == 0b1111)
+}

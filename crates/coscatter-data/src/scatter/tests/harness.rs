@@ -45,6 +45,8 @@ pub struct Job {
     pub durability: Durability,
     /// Whether the plan deals the blocks out, if a rank asks for one.
     pub moves: bool,
+    /// What the ranks take the policy to be. Under `Dealt` all writes go through the pool.
+    pub policy: Policy,
     pub may_start_early: bool,
     pub link: Link,
     pub planted: Option<Bug>,
@@ -61,8 +63,8 @@ impl Input for Held {
 
 impl Job {
     pub fn job_config(&self) -> JobConfig {
-        let Job { ranks: size, budget_bytes, durability, .. } = *self;
-        JobConfig { size, budget_bytes, durability, keep: 2, policy: Policy::Adaptive }
+        let Job { ranks: size, budget_bytes, durability, policy, .. } = *self;
+        JobConfig { size, budget_bytes, durability, keep: 2, policy }
     }
 
     pub fn layout(&self) -> Layout {
@@ -268,6 +270,7 @@ impl Running {
         if let Some(source_report) = exchange.take_source_report() {
             (self.awaited, self.needs_plan) = (self.awaited - 1, self.needs_plan | source_report.needs_plan);
             self.plan.exponents.merge(source_report.exponents);
+            self.plan.own_bytes = self.plan.own_bytes.max(source_report.own_bytes);
             self.members[0].is_idle = false;
             is_busy = true;
         }

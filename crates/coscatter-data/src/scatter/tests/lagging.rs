@@ -44,6 +44,7 @@ pub(super) fn any_job(seed: u64) -> Job {
         budget_bytes: [128 << 10, 256 << 10, 1 << 20][below(3)],
         durability: [Durability::Bare, Durability::Stored][below(2)],
         moves: below(2) == 0,
+        policy: USUAL.policy,
         may_start_early: below(2) == 0,
         link: [Link::Slow, Link::Fast, Link::Changing][below(3)],
         planted: None,

@@ -21,6 +21,21 @@ const MESH: Job = Job {
 };
 
 #[test]
+fn writes_to_the_rank_s_own_block_leave_nothing_in_the_pool_in_any_order() {
+    // With one rank, nothing else would combine them.
+    let left = |aim| Job { ranks: 1, aim, ..MESH }.run()[0].entries_combined;
+    let aims: [fn(u64, u64) -> u64; 4] = [drifting, |position, _| 59_999 - position / 8, |_, _| 7, USUAL.aim];
+    assert!(aims.map(left).iter().all(|&entries| entries == 0), "{:?}", aims.map(left));
+}
+
+#[test]
+fn a_long_input_takes_only_the_passes_that_its_other_writes_need() {
+    let job = Job { ranks: 2, writes: |_| 1_500_000, cells: 480_000, ..MESH };
+    let [own, foreign] = job.run().try_into().map(|all: [Stats; 2]| all.map(|it| it.passes)).unwrap();
+    assert!(own <= 2 && foreign > 3, "{own} and {foreign}");
+}
+
+#[test]
 fn their_sums_are_exact_for_any_values_whatever_the_plan_moves_and_however_many_passes_there_are() {
     let aims: [fn(u64, u64) -> u64; 4] = [
         drifting,
@@ -44,4 +59,47 @@ fn their_sums_are_exact_for_any_values_whatever_the_plan_moves_and_however_many_
     };
     let stats: Vec<Stats> = (0..24).flat_map(|seed| job(seed).run()).collect();
     assert!(stats.iter().any(|it| it.narrowings > 0) && stats.iter().any(|it| it.entries_streamed > 0));
+}
+
+#[test]
+fn the_sums_of_moved_tiles_leave_through_a_pool_that_is_smaller_than_they_are_and_full() {
+    // An eighth of the writes go to the last sweeps of the other block.
+    let aim = |position: u64, random: u64| {
+        if random >> 61 == 0 { 739_999 - random % 9000 } else { 175_000 + position % 120_000 }
+    };
+    for seed in 0..12 {
+        let writes: fn(u32) -> u64 =
+            if seed % 2 == 0 { |rank| 150_000 >> (9 * rank) } else { |rank| 600_000 >> (9 * rank) };
+        let host: fn(u32) -> u32 = if seed % 3 == 0 { |_| 0 } else { |rank| rank };
+        let job = Job { ranks: 2, host, writes, cells: 740_000, aim, seed, ..USUAL };
+        let [left, with_sums] = [false, true].map(|moves| Job { moves, ..job }.run()[0].entries_combined);
+        let pool_entries = job.job_config().staging_bytes() as u64 / 10;
+        assert!(left < writes(0) / 2 && with_sums > pool_entries, "{left} and {with_sums}");
+    }
+}
+
+#[test]
+fn own_writes_count_once_if_a_plan_voids_what_has_left_early() {
+    let aim =
+        |position: u64, random: u64| if random.is_multiple_of(64) { random >> 8 } else { position % 2000 };
+    let job = |seed| Job {
+        writes: if seed % 4 == 0 {
+            |rank| [10_000, 50, 50][rank as usize]
+        } else {
+            |rank| [10_000, 50, 300_000][rank as usize]
+        },
+        host: if seed % 3 == 0 { |_| 0 } else { MESH.host },
+        aim,
+        moves: true,
+        may_start_early: true,
+        seed,
+        ..MESH
+    };
+    let firsts = Vec::from_iter((0..24).map(|seed| job(seed).run().remove(0)));
+    assert!(firsts.iter().all(|it| it.entries_combined < 5000));
+    assert!(
+        firsts.iter().any(|it| it.entries_rerouted > 0) && firsts.iter().any(|it| it.entries_rerouted == 0),
+        "{:?}",
+        firsts[0]
+    );
 }

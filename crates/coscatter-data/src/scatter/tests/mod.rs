@@ -24,6 +24,7 @@ const USUAL: Job = Job {
     budget_bytes: 1 << 20,
     durability: Durability::Bare,
     moves: false,
+    policy: coscatter_base::Policy::Adaptive,
     may_start_early: false,
     link: Link::Changing,
     planted: None,

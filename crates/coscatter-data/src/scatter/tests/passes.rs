@@ -3,7 +3,7 @@
 use super::harness::{Held, Job, Link, Running};
 use super::{USUAL, total};
 use crate::ExchangeError;
-use coscatter_base::{BadInput, Durability, Input, Stats, Writes, mix};
+use coscatter_base::{BadInput, Durability, Input, Policy, Stats, Writes, mix};
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -65,7 +65,11 @@ fn one_tile_or_one_cell_that_overflows_the_pool_is_streamed() {
         |position, random| if position < 50_000 { random } else { 7 },
     ];
     for aim in aims {
-        assert!(runs(Job { writes: |_| 130_000, aim, ..USUAL }).iter().all(|it| it.entries_streamed > 0));
+        for stats in runs(Job { writes: |_| 130_000, aim, ..USUAL }).chunks(USUAL.ranks as usize) {
+            // The hot cells' owner may need no pool for them.
+            let owner = (aim(u64::MAX, u64::MAX) * u64::from(USUAL.ranks) / USUAL.cells) as usize;
+            assert!(stats.iter().enumerate().all(|(rank, it)| it.entries_streamed > 0 || rank == owner));
+        }
     }
 }
 
@@ -202,7 +206,15 @@ fn an_only_pass_that_overflows_after_all_keeps_nothing_that_no_checksum_covers()
     };
     // Of this budget, 22 MiB are shared out.
     let budget_bytes = (22 * 8 + 32 * 5) * (1 << 20) / 13 + 8;
-    let job = Job { ranks: 1, writes: |_| 671_088, cells: 81 << 14, aim, budget_bytes, ..USUAL };
+    let job = Job {
+        ranks: 1,
+        writes: |_| 671_088,
+        cells: 81 << 14,
+        aim,
+        budget_bytes,
+        policy: Policy::Dealt,
+        ..USUAL
+    };
     let stats = &job.run()[0];
     assert!(stats.narrowings == 2 && stats.passes == 3, "{stats:?}");
 }
