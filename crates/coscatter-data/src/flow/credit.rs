@@ -69,13 +69,17 @@ impl Credit {
         if link_is_fast && self.limit < usize::MAX / 2 { share.min(self.limit) } else { self.limit }
     }
 
+    /// A fast link's share may be less than one message, which then goes alone.
     pub fn covers(&self, to: Rank, cost: usize, link_is_fast: bool) -> bool {
-        self.accounts.get(&to).map_or(0, |account| account.owed) + cost <= self.limit(link_is_fast)
+        self.accounts.get(&to).is_none_or(|it| it.owed == 0 || it.owed + cost <= self.limit(link_is_fast))
     }
 
     /// Pays for a message. That asks at once if another would nearly fill the window, and may follow before any entries come back.
     pub fn spend(&mut self, to: Rank, (cost, has_more): (usize, bool), link_is_fast: bool) -> Grant {
-        debug_assert!(self.covers(to, cost, false), "a rank is sent no more than its credit");
+        debug_assert!(
+            cost <= self.limit && self.covers(to, cost, false),
+            "a rank is sent no more than its credit"
+        );
         let (limit, account) = (self.limit(link_is_fast), self.accounts.entry(to).or_default());
         account.owed += cost;
         let asks =

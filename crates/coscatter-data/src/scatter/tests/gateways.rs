@@ -46,6 +46,19 @@ fn credit_has_no_message_of_its_own_while_no_window_is_half_full() {
 }
 
 #[test]
+fn a_message_that_was_made_for_a_slow_link_leaves_though_the_link_has_turned_fast() {
+    let writes = |rank| if rank == 1 { 300_000 } else { 1000 };
+    let aim = |position, random| (u64::from(position < 1000) << 20) + random % (1 << 20);
+    let job =
+        Job { ranks: 10, host: |rank| rank, writes, aim, cells: 10 << 20, budget_bytes: 256 << 20, ..MANY };
+    let mut running = job.start();
+    running.stalled = Some(Rank(1));
+    running.settle(&mut |_, _| {}).unwrap();
+    (running.job.link, running.stalled, running.members[1].is_idle) = (Link::Fast, None, false);
+    running.finish();
+}
+
+#[test]
 fn no_job_jams_that_forwards_or_has_long_laps_whoever_lags() {
     for seed in 0..120 {
         start(any_job(seed), 1).finish();
