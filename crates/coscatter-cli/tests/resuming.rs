@@ -195,9 +195,13 @@ fn another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_af
 /// Its ranks are a shell script, in which `rank` starts the program, and `next` does so for a second world.
 fn start_script(options: &str, temporary: &Path, script: &str) -> Job {
     let rank = "rank() { \"$0\" --exact rank --ignored --nocapture; }; next() { COSCATTER_WORLD=next rank; }";
-    let script = format!("{rank}; {script}");
+    // A process that is slow to exit would be taken into the restart's epoch, and then fail its first round.
+    let barrier = "barrier() { touch \"$ENDED-$COSCATTER_RANK\"; for r in 0 1 2; do \
+        until [ -e \"$ENDED-$r\" ]; do sleep 0.01; done; done; }";
+    let script = format!("{rank}; {barrier}; {script}");
     let mut command = run(&format!("-n 3 --hosts 2 {options}"));
     command.args(["sh", "-c", &script]).arg(this_program());
+    command.env("ENDED", Path::new(env!("CARGO_TARGET_TMPDIR")).join(temporary.file_name().unwrap()));
     Job::start(command.env("TMPDIR", temporary).env("HOME", temporary).env("COSCATTER_TIMEOUT", "60s"))
 }
 
@@ -280,7 +284,7 @@ fn a_script_that_is_run_again_with_other_arguments_gives_no_case_the_results_of_
     // Each case has the arguments `case-N` and, when it is run again, `close`.
     let run_case = "one() { END=${END:-$2} \"$0\" --exact rank --ignored --nocapture case-$1 $END; }";
     // The second case has two commits. For each case, which of the offered commands is true of it.
-    let second = "one 2 crash; [ $END ] || COSCATTER_RESTARTS=1 one 2 crash";
+    let second = "one 2 crash; [ $END ] || { barrier; COSCATTER_RESTARTS=1 one 2 crash; }";
     for (first, after, choices, expected) in [
         ("close", "", [1, 0], ["1", "3"]),
         ("close", AS_RELEASED, [1, 0], ["1", "3"]),
@@ -323,7 +327,8 @@ fn the_case_that_follows_a_crashed_one_starts_from_nothing_and_says_so_and_each_
 fn a_world_with_new_arguments_is_not_given_one_of_several_crashed_ones_until_its_folder_is_named() {
     let temporary = tempdir().unwrap();
     // The second world has two commits, and the first has one.
-    start_script("", temporary.path(), "export END=crash; rank; next; COSCATTER_RESTARTS=1 next").wait();
+    start_script("", temporary.path(), "export END=crash; rank; next; barrier; COSCATTER_RESTARTS=1 next")
+        .wait();
     let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
     let mut inside = folder.read_dir().unwrap().map(|it| it.unwrap().path());
     let second = inside.find(|it| it.file_name().unwrap().to_string_lossy().starts_with("world-")).unwrap();
