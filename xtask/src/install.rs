@@ -49,7 +49,8 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
         build_release(sh)?;
     }
 
-    let shared = concat!("libcoscatter.so.", env!("CARGO_PKG_VERSION_MAJOR"));
+    let shared =
+        concat!("libcoscatter.so.", env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
     place(sh, &built.join("coscatter"), &prefix.join("bin/coscatter"))?;
     place(sh, &built.join("libcoscatter_c.a"), &prefix.join("lib/libcoscatter.a"))?;
     place(sh, &built.join("libcoscatter_c.so"), &prefix.join("lib").join(shared))?;
