@@ -107,7 +107,12 @@ def was_lost_before_its_repair(history, number, owner, time):
 def awaits_its_repair(history, owner, time):
     """Whether one holder had said that it was short of copies, and a fault was at work on the other."""
     for one, other in itertools.permutations((owner, history.hosts.partner(owner))):
-        said = [it["short"] for process in history.by_rank[one] for it in process.events["copies"] if it["t"] < time]
+        said = [
+            it["short"]
+            for process in history.by_rank[one]
+            for it in process.events["copies"]
+            if it["t"] < time
+        ]
         faults = [fault for it in history.episodes_between(time, time) for fault in it.faults]
         if said[-1:] == [True] and any(other in fault["ranks"] for fault in faults):
             return True
