@@ -50,6 +50,10 @@ impl<T: Element> Dense<'_, T> {
         for line in 0..size_of::<T>() {
             prefetch::<u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line);
         }
+        // A table of own writes has left the cache since it was filled.
+        for line in 0..size_of::<S>() {
+            prefetch::<u8>(states.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line);
+        }
         let finished = values.first_chunk_mut().unwrap_or_else(|| last.insert([T::zeroed(); 64]));
         for (value, &state) in finished.iter_mut().zip(&*states) {
             *value = T::from_word(word(state));

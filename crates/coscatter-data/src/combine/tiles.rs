@@ -18,9 +18,11 @@ use std::ops::{Add, Range};
 use std::ptr::null_mut;
 
 /// The most writes in a batch.
-pub const BATCH_WRITES: usize = 128;
+pub const BATCH_WRITES: usize = 256;
 /// States that mostly lie within so many bytes of each other stay in the second-level cache.
-const CACHED_BYTES: usize = 512 << 10;
+const CACHED_BYTES: usize = 128 << 10;
+/// Those of other batches are fetched so many writes ahead.
+const AHEAD: usize = 32;
 
 /// The cells of a batch, and room for the places of those that are missed.
 type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES]);
@@ -112,7 +114,6 @@ impl Tiles {
         let (Spec { op, ty, .. }, components) = (self.spec, self.spec.components as usize);
         let range = first..first + cells.len() * components;
         self.terms.resize(range.len(), 0);
-        self.prefetch(cells);
         match input {
             Values::F32(all) if op == Op::Sum => return self.split(cells, all, range),
             Values::F64(all) if op == Op::Sum => return self.split(cells, all, range),
@@ -137,22 +138,6 @@ impl Tiles {
                 }
             },
         );
-    }
-
-    /// Starts to fetch the states of a batch, unless a few of its cells show that those are in the cache.
-    fn prefetch(&self, cells: &[u64]) {
-        let (tiles, components) = ((self.values.clone(), self.shift), self.spec.components as usize);
-        let words = if self.spec.op == Op::Sum && self.spec.ty.is_float() { 2 } else { 1 };
-        let is_far = |cell: &&u64| cell.abs_diff(cells[0]) > (CACHED_BYTES / 8 / words / components) as u64;
-        if cells.iter().step_by(cells.len().div_ceil(8)).filter(is_far).count() < 3 {
-            return;
-        }
-        for (tile, value) in
-            cells.iter().filter_map(|&cell| place(&tiles, cell.wrapping_mul(components as u64), 1))
-        {
-            prefetch(self.origins[tile], words * value);
-            prefetch(self.origins[tile], words * (value + components) - 1);
-        }
     }
 
     fn split<T: Copy + Into<f64>>(&mut self, cells: &mut [u64], all: &[T], range: Range<usize>) {
@@ -192,9 +177,7 @@ impl Tiles {
                 (misses, limbs::is_full(lows))
             }
             Op::Sum => self.fold::<_, 1>(batch, u64::wrapping_add),
-            Op::Max | Op::Min => {
-                self.fold::<u64, 1>(batch, |a, b| std::hint::select_unpredictable(a > b, a, b))
-            }
+            Op::Max | Op::Min => self.fold::<u64, 1>(batch, greater),
             Op::Or | Op::And => self.fold::<u64, 1>(batch, |a, b| a | b),
             Op::Xor => self.fold::<u64, 1>(batch, |a, b| a ^ b),
             Op::MinLoc | Op::MaxLoc => self.fold::<_, 2>(batch, u128::max),
@@ -230,14 +213,20 @@ impl Tiles {
         batch: Batch,
         merge: impl Fn(&mut S, S, S) -> S,
     ) -> (usize, S) {
+        let (cells, components) = (batch.0, self.spec.components as usize);
+        let is_far = |cell: &&u64| {
+            cell.abs_diff(cells[0]) > (CACHED_BYTES / size_of::<S>()) as u64 >> components.ilog2()
+        };
+        let is_spread = cells.iter().step_by(cells.len().div_ceil(8)).filter(is_far).count() >= 2;
         at_full_speed(
             #[inline(always)]
-            || match (VALUES, self.spec.components) {
-                (1, 1) => self.merge_each::<S, VALUES>(batch, 1, merge),
-                (1, 2) => self.merge_each::<S, VALUES>(batch, 2, merge),
-                (1, 3) => self.merge_each::<S, VALUES>(batch, 3, merge),
-                (1, 4) => self.merge_each::<S, VALUES>(batch, 4, merge),
-                (_, components) => self.merge_each::<S, VALUES>(batch, components as usize, merge),
+            || match (VALUES, components, is_spread) {
+                (1, 1, false) => self.merge_each::<S, VALUES>(batch, (1, false), merge),
+                (1, 1, true) => self.merge_each::<S, VALUES>(batch, (1, true), merge),
+                (1, 2, _) => self.merge_each::<S, VALUES>(batch, (2, is_spread), merge),
+                (1, 3, _) => self.merge_each::<S, VALUES>(batch, (3, is_spread), merge),
+                (1, 4, _) => self.merge_each::<S, VALUES>(batch, (4, is_spread), merge),
+                _ => self.merge_each::<S, VALUES>(batch, (components, is_spread), merge),
             },
         )
     }
@@ -246,25 +235,36 @@ impl Tiles {
     fn merge_each<S: Pod, const VALUES: usize>(
         &mut self,
         (cells, missed): Batch,
-        components: usize,
+        (components, is_spread): (usize, bool),
         merge: impl Fn(&mut S, S, S) -> S,
     ) -> (usize, S) {
         let (tiles, origins, mut misses, mut seen) =
             ((self.values.clone(), self.shift), &self.origins[..], 0, S::zeroed());
+        // SAFETY: it gets only tiles that `place` has given, and each of `values` lies in a tile.
+        let origin = |tile: usize| unsafe { origins.get_unchecked(tile).cast::<S>() };
+        let fetch = |&cell: &u64| {
+            if let Some((tile, value)) = place(&tiles, cell.wrapping_mul(components as u64), 1) {
+                prefetch(origin(tile), value / VALUES);
+                if 64 % (components / VALUES * size_of::<S>()) != 0 {
+                    prefetch(origin(tile), (value + components) / VALUES - 1);
+                }
+            }
+        };
+        if is_spread {
+            cells.iter().take(AHEAD).for_each(fetch);
+        }
         let terms = cast_slice::<_, S>(&self.terms).chunks_exact(components / VALUES);
         for (at, (&cell, terms)) in cells.iter().zip(terms).enumerate() {
+            if is_spread && let Some(later) = cells.get(at + AHEAD) {
+                fetch(later);
+            }
             if let Some((tile, value)) = place(&tiles, cell, components)
-                // SAFETY: each of `values` lies in a tile.
-                && let origin = unsafe { *origins.get_unchecked(tile) }
+                && let origin = origin(tile)
                 && !origin.is_null()
             {
                 for (nth, &term) in terms.iter().enumerate() {
                     // SAFETY: the cell lies wholly in this tile, whose table we own. Under this operation its states are `S`s.
-                    seen = merge(
-                        unsafe { &mut *origin.cast::<S>().wrapping_add(value / VALUES + nth) },
-                        term,
-                        seen,
-                    );
+                    seen = merge(unsafe { &mut *origin.wrapping_add(value / VALUES + nth) }, term, seen);
                 }
             } else {
                 std::hint::cold_path();
@@ -302,6 +302,13 @@ fn place((values, shift): &(Range<u64>, u32), cell: u64, components: usize) -> O
     (first < values.end - values.start && is_whole()).then_some(((first >> shift) as usize, first as usize))
 }
 
+/// By way of the borrow of a subtraction: the compiler turns any comparison in this loop into a branch.
+#[inline(always)]
+fn greater(a: u64, b: u64) -> u64 {
+    let borrow = !a & b | !(a ^ b) & a.wrapping_sub(b);
+    a ^ (a ^ b) & (borrow as i64 >> 63) as u64
+}
+
 /// The words of a value and its payload are their own bits.
 fn words_of(op: Op, input: Values) -> Values {
     if op.takes_pairs() { input.bits() } else { input }
@@ -320,7 +327,7 @@ fn a_sum_that_outgrows_its_limbs_stays_exact() {
     let spec = Spec::new(&Layout::blocks(256, 1), Op::Sum, Type::F64, 0, 0);
     let mut tiles = Tiles::new(spec, (100..228, 6), Values::F64(&[1.0]), 0..1);
     tiles.open(1, Accumulator::new(Op::Sum, Type::F64, 64, usize::MAX, false).unwrap());
-    let (term, batches, mut slow) = (256_f64.next_down(), 1 << 16, 0);
+    let (term, batches, mut slow) = (256_f64.next_down(), 1 << 15, 0);
     for _ in 0..batches {
         let (mut cells, values) = ([200; BATCH_WRITES], [term; BATCH_WRITES]);
         tiles.load(&mut cells, Values::F64(&values), 0);

@@ -22,8 +22,8 @@ use crate::flow::message::{Extent, Span};
 use crate::plan::Bucket;
 use std::collections::VecDeque;
 
-/// A table is worth its rounding if it has a write for so many slots.
-pub(super) const SLOTS_A_WRITE: usize = 4;
+/// A table that waits outside the cache is worth that if it has a write for so many slots. Many need one for each.
+pub(super) const SLOTS_A_WRITE: usize = 2;
 
 /// The memory for tables: first what the merger can spare, and then up to half of the pool, which their writes don't need.
 pub(super) struct Room {

@@ -107,7 +107,8 @@ impl Reader {
         let (settings, tiling, layout) =
             (&context.settings, &context.routes.tiling, context.routes.tiling.layout());
         let (writes, components) = (input.writes(), layout.components() as usize);
-        let most_tiles = most_tables.min(values.saturating_mul(SLOTS_A_WRITE) / tiling.slots());
+        let most_tiles =
+            most_tables.min(values.saturating_add(tiling.slots() / SLOTS_A_WRITE) / tiling.slots());
         let count = layout.count(writes.cells);
         let glanced = (count * components / WRITES_A_GLANCE).min(count).min(GLANCED_WRITES);
         if most_tiles == 0
@@ -229,10 +230,8 @@ impl Reader {
             .map(|all| (all, all.len() / count.max(1)));
         let most_halves = CHUNK_BYTES.min(context.settings.job_config.chunk_bytes()) / 4;
         let (mut cells, mut missed) = ([0; BATCH_WRITES], [0; BATCH_WRITES]);
-        let (batch, is_on_demand) = (
-            ((2 * BATCH_WRITES) >> components.ilog2()).clamp(1, BATCH_WRITES),
-            input.expected_values().is_some(),
-        );
+        let (batch, is_on_demand) =
+            ((BATCH_WRITES >> components.ilog2()).max(1), input.expected_values().is_some());
         while self.read < count
             && self.effort < 4 * QUANTUM
             && self.leftovers.0.iter().map(|it| it.halves).sum::<usize>() <= most_halves
