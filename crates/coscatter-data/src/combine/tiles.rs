@@ -156,9 +156,12 @@ impl Tiles {
         }
         if !all_fit {
             let components = self.spec.components as usize;
-            for (cell, values) in cells.iter_mut().zip(values.chunks(components)) {
-                if !values.iter().all(|&value| scale.split(value.into()).1) {
-                    *cell = u64::MAX;
+            // The caller may have changed a value meanwhile, so each term is made again from the reading that judges it.
+            for (at, (term, &value)) in terms.iter_mut().zip(values).enumerate() {
+                let fits;
+                (*term, fits) = scale.split(value.into());
+                if !fits {
+                    cells[at / components] = u64::MAX;
                 }
             }
         }
@@ -177,7 +180,7 @@ impl Tiles {
                 (misses, limbs::is_full(lows))
             }
             Op::Sum => self.fold::<_, 1>(batch, u64::wrapping_add),
-            Op::Max | Op::Min => self.fold::<u64, 1>(batch, greater),
+            Op::Max | Op::Min => self.fold::<u64, 1>(batch, branch_free_max()),
             Op::Or | Op::And => self.fold::<u64, 1>(batch, |a, b| a | b),
             Op::Xor => self.fold::<u64, 1>(batch, |a, b| a ^ b),
             Op::MinLoc | Op::MaxLoc => self.fold::<_, 2>(batch, u128::max),
@@ -302,11 +305,14 @@ fn place((values, shift): &(Range<u64>, u32), cell: u64, components: usize) -> O
     (first < values.end - values.start && is_whole()).then_some(((first >> shift) as usize, first as usize))
 }
 
-/// By way of the borrow of a subtraction: the compiler turns any comparison in this loop into a branch.
-#[inline(always)]
-fn greater(a: u64, b: u64) -> u64 {
-    let borrow = !a & b | !(a ^ b) & a.wrapping_sub(b);
-    a ^ (a ^ b) & (borrow as i64 >> 63) as u64
+/// The greater of two numbers, by the borrow of their difference. If the compiler can see a comparison, it makes a branch of it,
+/// which is mispredicted for a cell's first writes.
+fn branch_free_max() -> impl Fn(u64, u64) -> u64 {
+    let top_bit = std::hint::black_box(63);
+    move |a, b| {
+        let borrow = (!a & b) | (!(a ^ b) & a.wrapping_sub(b));
+        a ^ ((a ^ b) & (borrow as i64).wrapping_shr(top_bit) as u64)
+    }
 }
 
 /// The words of a value and its payload are their own bits.
