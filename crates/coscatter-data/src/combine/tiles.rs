@@ -22,7 +22,7 @@ pub const BATCH_WRITES: usize = 256;
 /// States that mostly lie within so many bytes of each other stay in the second-level cache.
 const CACHED_BYTES: usize = 128 << 10;
 /// Those of other batches are fetched so many writes ahead.
-const AHEAD: usize = 32;
+const AHEAD: usize = 64;
 
 /// The cells of a batch, and room for the places of those that are missed.
 type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES]);
