@@ -53,6 +53,15 @@ Masses of either sign over 200 binades, 5 a slot.
 The planes take over the limbs' memory, so a slot's claim for ordinary masses fell from 52 bytes to 36.
 Digits are now consecutive. So an outlier in a table that is wide already costs all the digits between, where it cost two. The claim always counted those.
 
+`bench/run 4x2 0 wide-values 5e6 8e6 5`, bare, on eight cores, with the new passes and exchange too. Three races, in seconds:
+
+| the last release | now | the best MPI | times as fast as that |
+|--:|--:|--:|--:|
+| 0.58, 0.59, 0.60 | 0.145, 0.171, 0.146 | 0.173, 0.195, 0.171 | 1.19, 1.14, 1.17 |
+
+The aim was 1.3. Of about 30 ns a write, adding to the planes takes 5, rounding 3, and waiting for other ranks 7 or more.
+A tile's planes take 1.8 MB, so each write misses the second-level cache. Smaller tiles for wide rounds were not tried: tiles are chosen before any value is read.
+
 ## The merger
 
 The plan was to let about 64 runs wait, and then take one tile of them all. We first timed the choices in a small C program with the same kernel:
