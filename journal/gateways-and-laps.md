@@ -22,8 +22,7 @@ The figures before are the design notes'.
 |---|--:|--:|--:|--:|
 | messages a host, before | 34,265 | 30,796 | 496,685 | |
 | with shared connections alone | 3,832 | 15,294 | 177,407 | |
-| and laps, and whole sweeps in a lot | 3,832 | 11,225 | 61,357 | |
-@ROW@
+| and laps, and whole sweeps in a lot | 3,832 | **11,225** | 61,357 | 4,200 at 1,024x2 |
 | window, kB: before; now | 256; 786 | 57; 113 | 28; 131 | |
 | connections of the median host: before; now | 2,040; 280 | 2,046; 1,028 | 16,376; 2,086 | 2,100 |
 | of the host with most | 892 | 1,197 | **4,410** | |
@@ -80,5 +79,7 @@ We had guessed that short messages would load a slow link's short queue more eve
   Streamed records of the band now count as due. A test of random jobs on 33 hosts found it.
 - **A hang on fast links**, which that test's small budgets could not show. A message could cost more than a fast link's share of credit, and never left. Such a one now goes alone.
 - **Lazy credit among few hosts.** With 8 hosts and one at half speed, two other links idled for 8 and 15% of their time. Up to 16 peers, a message takes half a window and asks at once.
-- **The test of a host with a slow link** went red three times, and two changes to the balancer's thresholds only moved its luck. There were two causes. A link did not count as full while its rank was held by credit,
-  with bulk waiting for that very link. And a link that had recovered was underused for a whole step, since the rate grew by 2.5% a round trip. The spared host's delays were 0.18 while slow and 0.31 after, and are now 0.69 and -0.45.
+- **An answer that rode on data.** Credit that had been asked for went with the next message, if one was ready. On a slow link that message then waited in the channel, and held up the asker's link too.
+  The simulator named the wrong host as the straggler. We first blamed the meter, and tried six other rules for when a link counts as full: none passed. On a slow link the answer now goes first.
+- **The test of sparing a host with a slow link** went red three times, and two changes to the balancer's thresholds only moved its luck. A link that had recovered was underused for a whole step, so its host was later then (0.31)
+  than while it was slow (0.18). Such a link is now offered a quarter more each round trip, and a spared host needs less to stay so. These were not measured apart from the last item. Both tests still have thin margins.
