@@ -142,6 +142,7 @@ def test_the_batch_script_survives_a_lost_node():
     calm = run("coscatter", "run", "-n", 6, "--no-labels", "--", *bench.split())
     last_digest = lambda text: re.findall(r'"kind":"step".*"digest":"(\w+)"', text)[-1]
     assert '"correct":true' in open("lost.jsonl").read()
+    assert re.search(r'"kind":"summary".*"lost_blocks":0\b', open("lost.jsonl").read())
     assert "taking over ranks 2, 3" in open("lost.out").read()
     assert last_digest(open("lost.jsonl").read()) == last_digest(calm)
 

@@ -105,9 +105,16 @@ def attempts(history):
         yield from ((process, read["asked"], read["t"], answer) for read, answer in process.reads if answer)
 
 
+def may_be_pinned(history, process, number, time):
+    """Whether the last checkpoint that a process had heard commit by then names a round, or a later call does."""
+    calls = [call for calls in history.checkpoint_calls.values() for call in calls]
+    own = [it for it in calls if it.process is process and it.outcome and it.outcome["t"] < time]
+    last = max((it.made["as"] for it in own if it.outcome.get("gathered")), default=0)
+    return any(it.made["as"] >= last and number in it.made["pins"] for it in calls)
+
+
 def rounds_expire_on_time(history):
     numbers = [commit.number for commit in history.commits]
-    pinned = {pin for calls in history.checkpoint_calls.values() for call in calls for pin in call.made["pins"]}
     for process, number, began, got in attempts(history):
         place = bisect.bisect_right(numbers, number) + history.keep - 1
         expirer = history.commits[place] if place < len(numbers) else None
@@ -117,7 +124,7 @@ def rounds_expire_on_time(history):
                     13,
                     f"{process} was told at {history.at(got['t'])} that round {number} had expired, too soon",
                 )
-        elif expirer and "error" not in got and number not in pinned:
+        elif expirer and "error" not in got and not may_be_pinned(history, process, number, began):
             if any(call.process is process and call.outcome["t"] < began for call in expirer.hearers):
                 yield 13, f"{process} had heard of round {expirer.number}, but round {number} had not expired"
 

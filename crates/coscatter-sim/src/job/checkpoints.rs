@@ -4,6 +4,7 @@ use super::Job;
 use crate::agenda::Pid;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Rank, Round};
+use std::collections::BTreeSet;
 
 impl Job {
     /// Each block of the last checkpoint, and on how many of the ranks' present disks it is.
@@ -19,10 +20,15 @@ impl Job {
         self.scenario.size() > 1 && self.checkpoint_copies().iter().any(|(_, copies)| *copies == 1)
     }
 
-    /// Notes the blocks that are on no disk, and those that a rank which must hold them is still fetching.
+    /// Notes the blocks that are on no disk, and forgets the short ones that have been fetched.
     pub(super) fn note_vanished_blocks(&mut self) {
         let vanished = self.checkpoint_copies().into_iter().filter(|(_, copies)| *copies == 0);
         self.judge.checkpoints.vanished.extend(vanished.map(|(id, _)| id));
+        self.judge.checkpoints.short = &self.judge.checkpoints.short & &self.short_blocks();
+    }
+
+    /// The blocks that a rank which must hold them is still fetching.
+    pub fn short_blocks(&self) -> BTreeSet<BlockId> {
         let lacks = |rank: Rank, id: BlockId| {
             let process = &self.processes[self.newest(rank)];
             let must_hold = rank == id.owner
@@ -33,8 +39,7 @@ impl Job {
                 && !process.disk.image.sealed.contains_key(&id)
         };
         let is_short = |&id: &BlockId| (0..self.scenario.job_config.size).any(|rank| lacks(Rank(rank), id));
-        self.judge.checkpoints.short =
-            self.checkpoint_copies().into_iter().map(|(id, _)| id).filter(is_short).collect();
+        self.checkpoint_copies().into_iter().map(|(id, _)| id).filter(is_short).collect()
     }
 
     /// A checkpoint has just committed, with no disk lost meanwhile.

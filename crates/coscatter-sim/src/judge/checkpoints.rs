@@ -22,7 +22,7 @@ pub struct Checkpoints {
     pub taken: Vec<Taken>,
     /// The blocks that faults have at some time left on no rank's disk.
     pub vanished: BTreeSet<BlockId>,
-    /// Those whose second copy is still being fetched. One more fault puts them out of reach.
+    /// Those whose second copy has been on its way since before the last fault, which may have put them out of reach.
     pub short: BTreeSet<BlockId>,
     /// How many records restores have been given.
     pub restored: u64,
