@@ -11,3 +11,7 @@
 **Cost.** None while disks have room.
 
 **Tests.** `a_full_disk_gives_up_a_stray_copy_only_once_the_proper_holders_have_the_block` in `crates/coscatter/tests/end_to_end/resuming.rs`. Seen to fail without the fix.
+
+**A yes could grow old.** Seed 120 of `--checkpoints` showed it: the owner said yes and then lost the block to a read error, and 1.5 s later the partner's yes
+removed the stray copy, which left one. Now each refusal forgets the earlier answers. A holder can still lose its copy just after its yes, as it could just after the removal.
+`a_stray_copy_is_not_given_up_on_the_old_word_of_a_holder_that_has_since_lost_the_block` failed without the change.

@@ -2,12 +2,13 @@
 //!
 //! After ranks have moved, a disk holds copies for its old primaries beside those for its new ones. They are kept until
 //! they expire, unless they stand in the way of that. Invariant: one goes only after its owner and its owner's
-//! partner have both said, in this epoch, that they have the block on their disks.
+//! partner have both said, in this epoch and since the disk last refused a block, that they have the block on their disks.
 
 use super::Results;
 use super::message::{Message, Nonce};
 use coscatter_base::{BlockId, Rank};
 use coscatter_channel::{Mail, Topic};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -36,12 +37,12 @@ impl Results {
 
     /// The disk has refused a block. A fetch from beyond the end brings no records, and says whether there are any.
     pub(super) fn ask_about_extra_replicas(&mut self, mail: &mut Mail) {
+        // A holder may have lost the block since it last answered.
+        self.extra_replicas.confirmed.clear();
         for id in Vec::from_iter(self.block_store.stored()) {
             for holder in self.proper_holders(mail.me, id).into_iter().flatten() {
-                let ExtraReplicas { asked, confirmed } = &mut self.extra_replicas;
-                if !asked.contains_key(&(id, holder)) && !confirmed.contains(&(id, holder)) {
-                    let nonce = self.repair.new_nonce();
-                    asked.insert((id, holder), nonce);
+                if let Entry::Vacant(unasked) = self.extra_replicas.asked.entry((id, holder)) {
+                    let nonce = *unasked.insert(self.repair.new_nonce());
                     mail.send(holder, Topic::Results, &Message::Fetch(nonce, id, u64::MAX));
                 }
             }

@@ -405,3 +405,24 @@ fn a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs() {
     }
     assert_eq!(loads(&mut holder), 0);
 }
+
+#[test]
+fn a_stray_copy_is_not_given_up_on_the_old_word_of_a_holder_that_has_since_lost_the_block() {
+    let mut asker = Asker::among(3, 1, 1, Durability::Stored);
+    let holders = asker.results.holders.as_mut().unwrap();
+    let mut members = holders.roster.member_infos().to_vec();
+    members[2].host = HostName { name: "2".into(), machine: 2, domain: None };
+    holders.roster = Roster::new(members).unwrap().into();
+    let stray = asker.record.block(Rank(1));
+    asker.results.block_store.sealed.insert(stray);
+    asker.fetches();
+    for (totals, is_kept) in [([3, 0], true), ([0, 3], true), ([3, 3], false)] {
+        asker.results.ask_about_extra_replicas(&mut asker.mail);
+        for (nonce, _) in asker.fetches() {
+            for (from, total) in (1..).map(Rank).zip(totals) {
+                asker.results.handle(&mut asker.mail, from, &encode(&Message::End(nonce, total))).unwrap();
+            }
+        }
+        assert_eq!(asker.results.block_store.is_stored(stray), is_kept, "{totals:?}");
+    }
+}
