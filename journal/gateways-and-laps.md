@@ -57,6 +57,13 @@ Storm on 40 hosts of 2 ranks at 60 Mbit/s, 3e6 writes and 4.7e7 cells, stored, w
 | one link at half speed | 2.56, 1.67, 1.88, 1.90 | 2.32, 1.64, 1.76, 1.60 |
 | 0.5% of packets lost | 1.43, 1.29, 1.36, 1.16 | 1.35, 1.12, 1.10, 1.09 |
 | three pairs of hosts cut in the first step | 1.65, 1.29, 1.78, 1.21 | **1.90, 1.95**, 1.47, 1.16 |
+| the same, twice more, with the day's other changes | 1.72, 1.93, 1.48, 1.17; 1.66, 1.28, 1.49, 1.22 | **1.82, 2.12**, 1.51, 1.14; **1.95, 1.38**, 1.55, 1.09 |
+| pauses, likewise once more | 1.50, 1.23, 1.16, 1.19 | 1.56, 1.17, 1.15, 1.10 |
+
+**The step in which a cut strikes is 0.1 to 0.3 floors slower** in all three jobs. A window is twice as long, so more is stuck and then sent again: that is a guess.
+
+By the trial's count on 32x2 at 60 Mbit/s, a host sends 118 packets a MB under the old throttle, and 90 under the new one's first draft. It was 231, and the bar is 50.
+A message is far longer than a packet there, so we take the rest for the throttle's fragments and their acknowledgements.
 
 ## The scale model
 
