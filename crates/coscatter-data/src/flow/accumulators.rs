@@ -199,9 +199,11 @@ impl Accumulators {
     /// Takes back an empty table. It `was_filled` if its bucket had it while more entries could come.
     pub fn put(&mut self, context: &Context, table: Accumulator, usage: Use, was_filled: bool) {
         self.used_slots[usage as usize] -= table.slots();
+        // The next tile has a table already, so those that have grown would pile up.
+        if usage == Use::Own && table.bytes() as u64 > table.slots() as u64 * own_slot_bytes(&context.spec) {
+            return;
+        }
         self.spare_bytes += table.bytes();
-        let has_grown = table.bytes() as u64 > table.slots() as u64 * own_slot_bytes(&context.spec);
-        let usage = if usage == Use::Own && has_grown { Use::Merging } else { usage };
         let spares = self.spares(context, table.slots(), usage);
         spares.filled += usize::from(was_filled);
         spares.tables.push(table);

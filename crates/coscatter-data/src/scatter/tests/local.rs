@@ -1,8 +1,8 @@
 //! Inputs that stay close together in a rank's own block, whose writes the source adds as it reads them.
 
 use super::USUAL;
-use super::harness::{Job, Link};
-use coscatter_base::Stats;
+use super::harness::{Job, Link, Running};
+use coscatter_base::{Input, Stats, mix};
 
 /// Moves through the array with 16 writes a cell, give or take 300 cells. One write in a hundred goes anywhere.
 fn drifting(position: u64, random: u64) -> u64 {
@@ -101,5 +101,26 @@ fn own_writes_count_once_if_a_plan_voids_what_has_left_early() {
         firsts.iter().any(|it| it.entries_rerouted > 0) && firsts.iter().any(|it| it.entries_rerouted == 0),
         "{:?}",
         firsts[0]
+    );
+}
+
+#[test]
+fn tables_that_outliers_have_widened_do_not_pile_up() {
+    let job = Job { ranks: 1, writes: |_| 200_000, cells: 120_000, budget_bytes: 22 << 20, ..USUAL };
+    let with_outliers = |rank| {
+        let mut held = job.input(rank);
+        for bits in (0..8000).map(mix) {
+            let outlier = f64::from_bits(bits % f64::MAX.to_bits());
+            held.0.extend([held.0[mix(bits) as usize % held.0.len()]; 2]);
+            held.1.extend([outlier, -outlier]);
+        }
+        Box::new(held) as Box<dyn Input>
+    };
+    let stats = Running::new(job, job.workspaces(), with_outliers).finish().0.remove(0);
+    let shares = job.job_config().staging_bytes() as u64 + job.job_config().accumulator_bytes(job.cells);
+    assert!(
+        stats.entries_combined < 20_000 && stats.peak_buffer_bytes < shares,
+        "{shares}: {}",
+        stats.peak_buffer_bytes
     );
 }
