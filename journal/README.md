@@ -65,6 +65,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [patterns](patterns.md) | How do rounds with fixed indices move only values, and never give a stale answer? |
 | [on-demand](on-demand.md) | How are writes partitioned that a callback makes, when nobody knows their number and each reading is dear? |
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
+| [own-writes](own-writes.md) | How do a rank's own writes reach its block without the pool, and what does that cost beside a plain loop? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [callers-output](callers-output.md) | When is the array that a caller supplies for its block written? |

@@ -1,6 +1,6 @@
 # Input that stays at home, and what a write costs on a fast link
 
-**Decision.** Float writes that stay close together in a rank's own block are added up in a sliding window before they are partitioned (`combine/sum/combiner/`).
+**Decision.** (The window has been [replaced](own-writes.md).) Float writes that stay close together in a rank's own block are added up in a sliding window before they are partitioned (`combine/sum/combiner/`).
 On a fast link a rank's mergers share 2 MiB of credit. A merger adds a later sweep before its turn only if a source or a slow link is waiting for that.
 A pass that should be the only one takes no checksum.
 
