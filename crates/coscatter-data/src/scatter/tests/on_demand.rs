@@ -89,7 +89,9 @@ fn a_few_pools_on_demand_take_fewer_readings_on_a_fast_link_and_fewer_entries_on
     let job = Job { writes: |_| 800_000, cells: 100_000, ..ROOMY };
     let run = |link| start(Job { link, ..job }, |values| values, |_| {}).finish().0;
     let ([fast, slow], arrays) = ([Link::Fast, Link::Slow].map(run), Job { link: Link::Fast, ..job }.run());
-    assert!(fast[0].passes < arrays[0].passes && fast[0].entries_streamed > 0, "{:?}", fast[0]);
+    for stats in [&fast[0], &arrays[0]] {
+        assert!(stats.passes <= 3 && slow[0].passes >= 5 && stats.entries_streamed > 0, "{stats:?}");
+    }
     let sent = |stats: &[Stats]| total(stats, |stats| stats.entries_sent);
     assert!(10 * sent(&slow) < 11 * sent(&Job { link: Link::Slow, ..job }.run()), "{:?}", slow[0]);
 }

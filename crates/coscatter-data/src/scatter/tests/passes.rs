@@ -25,11 +25,10 @@ fn an_input_that_fits_the_pool_is_read_once_and_not_sorted() {
 
 #[test]
 fn an_even_input_of_a_few_pools_takes_a_few_passes_and_none_overflows() {
-    // A slow link has smaller ones, so that it need not wait for them.
-    for (link, passes) in [(Link::Fast, 3..=4), (Link::Slow, 5..=6), (Link::Changing, 3..=6)] {
+    for link in [Link::Fast, Link::Slow, Link::Changing] {
         for stats in runs(Job { writes: |_| 120_000, cells: 600_000, link, ..USUAL }) {
             assert!(
-                passes.contains(&stats.passes) && stats.narrowings + stats.entries_streamed == 0,
+                (3..=4).contains(&stats.passes) && stats.narrowings + stats.entries_streamed == 0,
                 "{stats:?}"
             );
         }
