@@ -107,11 +107,19 @@ pub fn prefetch<T>(start: *const T, at: usize) {
 }
 
 /// Fetches the part of an input that will be read a little after `now`. The processor's own guesses stop at each page.
+///
+/// The hint says that it is read only once, so that it does not push the reader's own buffers out of the outer caches.
 #[inline(always)]
 pub fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
     const AHEAD: usize = 512;
     for at in now.step_by(64 / size_of::<T>()) {
-        prefetch(all.as_ptr(), at + AHEAD);
+        let address = all.as_ptr().wrapping_add(at + AHEAD);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as in `prefetch`.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(address.cast());
+        }
+        let _ = address;
     }
 }
 

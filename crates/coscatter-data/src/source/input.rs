@@ -17,7 +17,7 @@ use std::ops::Range;
 
 pub(crate) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
-const BATCH: usize = 256;
+const BATCH: usize = 128;
 
 /// What the first pass finds out for the plan.
 #[derive(Default)]
