@@ -182,11 +182,10 @@ impl Passes {
         }
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
         if let Some(pass) = self.pass.as_ref().filter(|pass| pass.is_stalled) {
-            // A slow link leaves time to wait for half a pass's pages, or for all that this one still needs.
+            // A slow link leaves time to wait for half of the pages that it still needs. So the last step, which the link awaits, is short.
             let read = ((pass.earlier + pass.read) * context.spec.components as usize).max(1);
             let needed = pass.held as f64 * (self.written.saturating_sub(read) as f64 / read as f64);
-            let is_short =
-                pool.free_pages() * (pool.page_entries() as usize) < (needed as usize).min(self.capacity / 2);
+            let is_short = pool.free_pages() * (pool.page_entries() as usize) < needed as usize / 2;
             if pool.is_refilling() || (overlaps && !pass.streams && is_short && pool.lent_extents() > 0) {
                 return Ok((false, None));
             }
