@@ -16,7 +16,7 @@ All figures here are from a busy AMD EPYC of family 26 with AVX2, on which equal
 | that, and the chains and lines of buffers about to fill | 30.3, 31.2, 30.4; 31.8, 30.0, 30.2 | no |
 | no write-combining: straight into the pages, fetching the next line | 40.0; 38.8 under a profiler. One pass alone: 3.1; 3.1, and 2.9; 4.5 with ordinary fetches | no |
 | a 32-bit hash for the sample | 1.1% of a profile; 0.3% | no: other samples failed two tests of the plan |
-| **resuming a stalled pass in two or three long steps** | 32.0, 33.6; 25.7, 27.7. The source after its first pass: 19.1, 18.2; 13.0, 14.7 | kept |
+| **resuming a stalled pass in two or three long steps** | 32.0, 33.6; 25.7, 27.7. The source after its first pass: 19.1, 18.2; 13.0, 14.7 | kept with a shorter last step (see below), which this report has not timed |
 
 Every run sent 1,607 or 1,608 MB.
 
@@ -52,7 +52,30 @@ We raced the two sizes on throttled links, bare, with 9e6 writes a rank and 64 M
 | 4x4, 400 Mbit/s | 2.56 s, worst 2.59 | 2.51, worst 2.63 |
 | 4x2, 300 Mbit/s | 1.78, worst 1.78 | 1.79, worst 1.82 |
 
-So links stay as full. A rank had 28 to 38 MB more of its host's pools resident, which the bound does not count. **Real hosts have not been tried**, and may show the old dips again.
+A stalled pass that waited for *all* the pages it still needed left the link idle: 2.63 s against the older build's 2.52 on 4x4. So it waits for half of them. One race each, of four steps:
+
+| hosts, link | 152685a9 | no waiting | waiting for half, and the other changes of that half hour |
+|---|--:|--:|--:|
+| 4x4, 400 Mbit/s: median s, worst; CPU ns a write | 2.99, 3.44; 98 | 2.67, 2.75; 47 | 2.65, 2.83; 43 |
+| 4x2, 300 Mbit/s | 1.82, 1.83; 137 | 1.79, 1.81; 64 | 1.76, 1.79; 55 |
+
+**Real hosts and the scale model have not been tried**, and may show the old dips again.
+
+## Fast links
+
+`bench/run 4x2 0 W 5e6 8e6 3`, bare, median ms of one race on eight of the busy cores. It has all the changes of that day, not only these. No cell was wrong.
+
+| workload | 152685a9 | now | mpi-direct | times as fast |
+|---|--:|--:|--:|--:|
+| calm | 160 | 138 | 138 | 1.0 |
+| storm | 142 | 111 | 169 | 1.5 |
+| zipf | 167 | 122 | 289 | 2.4 |
+| unequal | 673 | 257 | 284 | 1.1 |
+| calm with 4e7 writes | 1,813 | 746 | 927 | 1.2 |
+
+An earlier race gave 0.7, 1.2, 1.7 and 1.0 for the first four. **The aim of 2.5, which is set for 8x4 on a quiet machine, is not in sight here.**
+In a profile of calm, polling while idle took 17% of the engine's samples, the pass 19 (the sample alone 4), adding 7, copies and CRCs 6, and the kernel 40, much of it for the first step's fresh pages.
+Nobody sends until the slowest rank has ended its first pass and the plan has come, which probably explains the idleness. So the next gain is a plan from the first lot.
 
 ## The sorter
 
