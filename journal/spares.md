@@ -41,7 +41,7 @@ if the old host has come back and its partner has been given away meanwhile, and
 The simulator passed 600 seeds of `--fault-mix spares`, and the chaos test all 31 partitions of 6 hosts with spares on both sides. Both catch `hasty-grant`.
 
 With `--checkpoints`, seed 65 of 150 waited for ever. A host crashed for good 0.25 s after the takeover of the host whose copies it kept, while that spare was still
-fetching the checkpoint. Waiting is the rule there, and the scenario was wrong to expect a takeover from the topology alone. It now looks at the disks too.
+fetching the checkpoint. The scenario was blamed at first, and made to look at the disks too. It was right: a spare [now fetches the checkpoint before it joins](checkpoint-repair.md), and that allowance is gone.
 
 ## Times
 

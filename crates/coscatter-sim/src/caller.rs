@@ -54,6 +54,8 @@ pub struct Caller {
     pid: Pid,
     rank: Rank,
     pub has_joined: bool,
+    /// When its join last fetched part of a block.
+    pub fetched_at: Time,
     pub commit_state: Arc<CommitState>,
     /// The number of the next call, or 0 before the first commit state.
     pub next: Round,

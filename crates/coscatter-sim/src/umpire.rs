@@ -80,8 +80,6 @@ impl Umpire {
             _ if job.judge.is_closed || job.habits.close_at.is_some() => self.phase,
             // Reads need not succeed while TCP is still backing off from a healed cut.
             Phase::Recovering(_) if job.agenda.now <= job.net.settled_at => self.phase,
-            // A checkpoint gets its copies back while rounds go on.
-            Phase::Recovering(_) if job.is_repairing_checkpoint() => self.phase,
             // Promise 11 is that older incarnations stop.
             Phase::Recovering(enough) if job.judge.recoveries >= enough && job.superseded().is_empty() => {
                 audit(job, &newest)?;
@@ -178,6 +176,10 @@ fn audit(job: &mut Job, newest: &[Pid]) -> Result<()> {
     // The oldest may be expiring.
     let kept: Vec<_> =
         latest.map_or(&[][..], |commit_state| commit_state.kept()).iter().skip(1).copied().collect();
+    for (id, copies) in job.checkpoint_copies() {
+        let is_whole = copies >= size.min(2) || job.judge.losses.may_have_lost(id);
+        ensure!(is_whole, "promise 9: after the recovery, the checkpoint's {id:?} lacks a copy");
+    }
     for (rank, &pid) in (0..).map(Rank).zip(newest) {
         // Those of the last but one may be on their way out.
         let checkpoints = job.judge.checkpoints.taken.iter().rev().take(2).map(|taken| &taken.record);

@@ -4,8 +4,6 @@ import itertools
 
 from .answers import attempts, errors_are_justified, may_be_lost
 
-REPAIR_SECONDS = 5
-
 
 def taken(history):
     return [it for it in history.gathers if any("pins" in call.made for call in it.gatherers)]
@@ -83,71 +81,10 @@ def runs_of(parts, first, end):
     return runs
 
 
-def was_lost_before_its_repair(history, number, owner, time):
-    """Whether one holder lost its disk after the checkpoint, and the other before the first said that it had its copies."""
-    called = min((call.made["t"] for call in history.checkpoint_calls.get(number, [])), default=time)
-    losses = [it for it in history.faults or [] if it.get("disks") not in (None, "intact")]
-    losses = [it for it in losses if called < it["end"] and it["begin"] < time]
-    for one, other in itertools.permutations((owner, history.hosts.partner(owner))):
-        whole = [
-            it["t"] for process in history.by_rank[one] for it in process.events["copies"] if not it["short"]
-        ]
-        for first, second in itertools.permutations(losses, 2):
-            is_unmended = not any(first.get("healing", first["end"]) < it < second["begin"] for it in whole)
-            if (
-                one in first["ranks"]
-                and other in second["ranks"]
-                and first["begin"] < second["begin"]
-                and is_unmended
-            ):
-                return True
-    return False
-
-
-def awaits_its_repair(history, owner, time):
-    """Whether one holder had said that it was short of copies, and a fault was at work on the other."""
-    for one, other in itertools.permutations((owner, history.hosts.partner(owner))):
-        said = [
-            it["short"]
-            for process in history.by_rank[one]
-            for it in process.events["copies"]
-            if it["t"] < time
-        ]
-        faults = [fault for it in history.episodes_between(time, time) for fault in it.faults]
-        if said[-1:] == [True] and any(other in fault["ranks"] for fault in faults):
-            return True
-    return False
-
-
-def copies_come_back_soon(history):
-    """A rank stays short of a block that is lost, until the next checkpoint."""
-    losses = [
-        it["t"]
-        for process in history.processes
-        for it in process.events["restore"]
-        if it.get("error") == "Lost"
-    ]
-    for process in history.processes:
-        for event, after in itertools.pairwise([*process.events["copies"], {"t": process.ended}]):
-            begin, end = event["t"], min(after["t"], process.replaced)
-            if event["short"] and history.faults is not None and not any(begin < it < end for it in losses):
-                calm = max([begin] + [it.settled for it in history.episodes_between(begin, end)])
-                history.times["short of copies after a commit"].append(max(0, end - calm))
-                if end - calm > REPAIR_SECONDS + history.stalled(calm, end):
-                    yield 9, f"{process} was short of copies for {end - calm:.1f} s without a fault"
-
-
 def restores_give_what_the_ranks_saved(history):
     for process in history.processes:
         for got in process.events["restore"]:
             number, what = got["asked"], f"{process} restored {got}"
-            if got.get("error") == "Lost" and was_lost_before_its_repair(
-                history, number, got["owner"], got["t"]
-            ):
-                history.counts["restores lost with a second disk, before the repair"] += 1
-                continue
-            if got.get("error") == "Unavailable" and awaits_its_repair(history, got["owner"], got["t"]):
-                continue
             yield from errors_are_justified(history, [(process, number, got["began"], got)])
             if (
                 got.get("error") == "Expired"
@@ -181,6 +118,5 @@ def named_rounds_last_until_the_next_checkpoint(history):
 CHECKS = [
     the_last_checkpoint_is_the_one_that_committed_last,
     restores_give_what_the_ranks_saved,
-    copies_come_back_soon,
     named_rounds_last_until_the_next_checkpoint,
 ]

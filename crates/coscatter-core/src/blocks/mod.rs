@@ -163,16 +163,30 @@ impl Results {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.holders.is_some() && self.repair.is_done()
+        self.holders.is_some() && self.repair.is_done() && self.checkpoints.wanted(&self.block_store) == 0
+    }
+
+    /// How many blocks are on their way to this rank's disk.
+    fn wanted(&self) -> usize {
+        self.repair.wanted() + self.checkpoints.wanted(&self.block_store)
+    }
+
+    fn lost(&self) -> usize {
+        self.repair.lost() + self.checkpoints.lost()
     }
 
     fn has_lost_any(&self) -> bool {
-        self.repair.lost() > 0 || self.checkpoints.has_lost_any()
+        self.lost() > 0
     }
 
     /// Whether this rank's disk lacks a block or a copy of a kept round, or of the checkpoint.
     pub fn is_short_of_copies(&self) -> bool {
-        self.repair.wanted() > 0 || self.wants_checkpoint() || self.has_lost_any()
+        self.wanted() > 0 || self.has_lost_any()
+    }
+
+    /// Whether more of such a block has come since the last call.
+    pub fn take_progress(&mut self) -> bool {
+        self.shortage.take_progress()
     }
 
     /// Whether this rank has tried for a whole timeout to get its own blocks into its memory.
@@ -199,8 +213,7 @@ impl Results {
         let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
             return;
         };
-        let (is_done, has_lost_any) =
-            (self.repair.is_done() && !self.wants_checkpoint(), self.has_lost_any());
+        let (is_done, has_lost_any) = (self.has_caught_up(), self.has_lost_any());
         if is_done {
             self.durability_check.report(mail, holders, has_lost_any);
         }
@@ -256,7 +269,10 @@ impl Results {
                 self.reader.values(mail, holders, from, nonce, &values)
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
-            (Message::Record(nonce, record), _) => self.repair.record(from, nonce, record),
+            (Message::Record(nonce, record), _) => {
+                self.repair.record(from, nonce, record);
+                self.shortage.note_record();
+            }
             (Message::End(nonce, total), _) => {
                 self.repair.end_batch(from, nonce, total);
                 self.hear_about_extra_replica(mail.me, from, nonce, total);
@@ -363,7 +379,7 @@ impl Results {
                 self.shortage.refused(error);
                 self.repair.retry(mail.now, id);
             }
-            // The checkpoint's repair says so itself, and only once.
+            // The checkpoint's repair hears of it below.
             Err(_) if self.is_of_last_checkpoint(id) => {}
             Err(error) => {
                 tracing::warn!("cannot store the block of rank {} of round {}: {error}", id.owner, id.round)
@@ -399,7 +415,7 @@ impl Results {
         {
             self.mend(mail);
         }
-        self.shortage.watch(mail.now, &self.repair);
+        self.shortage.watch(mail.now, self.wanted(), self.lost());
         self.reload(mail);
         let mut quantum = Quantum::new();
         self.build(mail, &mut quantum);

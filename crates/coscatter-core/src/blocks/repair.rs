@@ -27,7 +27,7 @@ use std::time::Duration;
 /// More senders would only crowd one link, and a write of the log waits behind every block that the disk was given.
 const MOST_IN_TRANSIT: usize = 16;
 /// How long a block waits before it is fetched again. It is not held in memory meanwhile, since that can last for hours.
-const RETRY_GAP: Duration = Duration::from_millis(500);
+pub(super) const RETRY_GAP: Duration = Duration::from_millis(500);
 /// Short of address space, a fetch waits while so much of it is not on the disk. The store may gather 1 MiB before it writes.
 const UNWRITTEN_BYTES: usize = 5 << 18;
 /// The disk does not say when it has written a record, so such a fetch looks again after this.

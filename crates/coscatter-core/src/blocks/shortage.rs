@@ -1,6 +1,5 @@
 //! Tells the user while kept blocks have one copy too few, because this rank's disk lacks them.
 
-use super::repair::Repair;
 use coscatter_base::Time;
 use std::time::Duration;
 
@@ -19,12 +18,22 @@ pub(super) struct Shortage {
     error: Option<String>,
     /// No round has been failed for that refusal yet.
     is_news: bool,
+    has_progress: bool,
     warned: Option<(Cause, Time)>,
 }
 
 impl Shortage {
     pub fn refused(&mut self, error: &str) {
         (self.error, self.is_news) = (Some(error.to_owned()), true);
+    }
+
+    /// A fetched record has come. For a disk that refuses them they come again and again, which is no progress.
+    pub fn note_record(&mut self) {
+        self.has_progress |= self.error.is_none();
+    }
+
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progress)
     }
 
     pub fn has_refusal(&self) -> bool {
@@ -37,13 +46,13 @@ impl Shortage {
     }
 
     /// Warns when a shortage begins, when its cause changes, and now and then while it lasts.
-    pub fn watch(&mut self, now: Time, repair: &Repair) {
-        let (cause, blocks) = match (repair.wanted(), repair.lost()) {
-            (0, lost) => {
+    pub fn watch(&mut self, now: Time, wanted: usize, lost: usize) {
+        let (cause, blocks) = match wanted {
+            0 => {
                 (self.error, self.is_news) = (None, false);
                 (Cause::NoHolder, lost)
             }
-            (wanted, _) => (if self.error.is_some() { Cause::Disk } else { Cause::Fetching }, wanted),
+            _ => (if self.error.is_some() { Cause::Disk } else { Cause::Fetching }, wanted),
         };
         if blocks == 0 {
             self.warned = None;

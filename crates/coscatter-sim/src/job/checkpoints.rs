@@ -1,10 +1,9 @@
-//! Counts the copies of the last checkpoint on the disks themselves. Rounds go on while it is repaired, so no commit shows that it is whole.
+//! Counts the copies of the last checkpoint on the disks themselves.
 
 use super::Job;
 use crate::agenda::Pid;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Rank, Round};
-use std::collections::BTreeSet;
 
 impl Job {
     /// Each block of the last checkpoint, and on how many of the ranks' present disks it is.
@@ -13,33 +12,6 @@ impl Job {
         let disks = || self.judge.witnesses.iter().map(|witness| &self.processes[witness.pid].disk.image);
         let count = |id| (id, disks().filter(|image| image.sealed.contains_key(&id)).count());
         (0..last.ranks).map(|owner| count(last.block(Rank(owner)))).collect()
-    }
-
-    /// Whether a block of it is on one disk only, so that the recovery is not complete.
-    pub fn is_repairing_checkpoint(&self) -> bool {
-        self.scenario.size() > 1 && self.checkpoint_copies().iter().any(|(_, copies)| *copies == 1)
-    }
-
-    /// Notes the blocks that are on no disk, and forgets the short ones that have been fetched.
-    pub(super) fn note_vanished_blocks(&mut self) {
-        let vanished = self.checkpoint_copies().into_iter().filter(|(_, copies)| *copies == 0);
-        self.judge.checkpoints.vanished.extend(vanished.map(|(id, _)| id));
-        self.judge.checkpoints.short = &self.judge.checkpoints.short & &self.short_blocks();
-    }
-
-    /// The blocks that a rank which must hold them is still fetching.
-    pub fn short_blocks(&self) -> BTreeSet<BlockId> {
-        let lacks = |rank: Rank, id: BlockId| {
-            let process = &self.processes[self.newest(rank)];
-            let must_hold = rank == id.owner
-                || process.roster.as_ref().is_some_and(|it| it.topology().partner(id.owner) == Some(rank));
-            must_hold
-                && process.node.is_some()
-                && process.caller.has_joined
-                && !process.disk.image.sealed.contains_key(&id)
-        };
-        let is_short = |&id: &BlockId| (0..self.scenario.job_config.size).any(|rank| lacks(Rank(rank), id));
-        self.checkpoint_copies().into_iter().map(|(id, _)| id).filter(is_short).collect()
     }
 
     /// A checkpoint has just committed, with no disk lost meanwhile.

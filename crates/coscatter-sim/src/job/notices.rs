@@ -13,10 +13,9 @@ use std::sync::Arc;
 
 impl Job {
     pub(super) fn notice(&mut self, pid: Pid, notice: Notice) -> Result<()> {
-        self.say(1, || format!("{} {}", self.name(pid), summarise(&notice)));
-        if matches!(notice, Notice::Roster(_) | Notice::Answer(_, Answer::Lost(_) | Answer::Unavailable(_))) {
-            self.note_vanished_blocks();
-        }
+        self.say(1 + u8::from(matches!(notice, Notice::CatchingUp)), || {
+            format!("{} {}", self.name(pid), summarise(&notice))
+        });
         let (process, now) = (&mut self.processes[pid], self.agenda.now);
         match notice {
             Notice::Roster(roster) => {
@@ -27,6 +26,10 @@ impl Job {
                 self.cue(pid, Cue::Roster);
             }
             Notice::CommitState(commit_state) => self.hear_commit_state(pid, commit_state)?,
+            Notice::CatchingUp => {
+                process.caller.fetched_at = now;
+                return Ok(());
+            }
             Notice::Joined { .. } => {
                 process.caller.has_joined = true;
                 let lacking = self.lacking(pid).into_iter().find(|&id| !self.judge.losses.may_have_lost(id));

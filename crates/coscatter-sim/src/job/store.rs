@@ -86,7 +86,7 @@ impl Job {
         let Some(roster) = process.roster.as_ref().filter(|_| is_judged) else { return Vec::new() };
         let (owners, kept) =
             (roster.topology().primaries(rank).into_iter().chain([rank]), &process.caller.commit_state);
-        let blocks = owners.flat_map(|owner| kept.readable().map(move |record| record.block(owner)));
+        let blocks = owners.flat_map(|owner| kept.blocks_of(owner));
         blocks.filter(|id| !process.disk.image.sealed.contains_key(id)).collect()
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use coscatter_base::{BlockId, CheckpointRecord, CommitState, EpochId, Outcome, Rank, Round};
 use coscatter_core::node::Answer;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 #[derive(Default)]
@@ -20,10 +20,6 @@ pub struct Checkpoints {
     pub is_audited: bool,
     /// Those that have committed, as their calls say that they must be.
     pub taken: Vec<Taken>,
-    /// The blocks that faults have at some time left on no rank's disk.
-    pub vanished: BTreeSet<BlockId>,
-    /// Those whose second copy has been on its way since before the last fault, which may have put them out of reach.
-    pub short: BTreeSet<BlockId>,
     /// How many records restores have been given.
     pub restored: u64,
 }
@@ -114,8 +110,8 @@ impl Judge {
                 self.may_have_forked
                     || self.checkpoint_at(Round(u64::MAX)).is_some_and(|last| last.round > id.round)
             }
-            Answer::Lost(_) => self.checkpoints.vanished.contains(&id) || self.losses.may_have_lost(id),
-            Answer::Unavailable(_) => self.is_closed || !must_reach || self.checkpoints.short.contains(&id),
+            Answer::Lost(_) => self.losses.may_have_lost(id),
+            Answer::Unavailable(_) => self.is_closed || !must_reach,
             _ => false,
         };
         ensure!(is_excused, "promise 27: a restore from {id:?} was answered with {answer:?}");

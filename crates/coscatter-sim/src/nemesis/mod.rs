@@ -175,9 +175,6 @@ impl Nemesis {
     }
 
     fn take(&mut self, job: &mut Job, step: Step) -> Result<()> {
-        if matches!(step, Step::Strike(_)) {
-            job.judge.checkpoints.short = job.short_blocks();
-        }
         match step {
             Step::Aim if self.left == 0 || job.judge.is_closed => {}
             Step::Aim => self.aim(job),

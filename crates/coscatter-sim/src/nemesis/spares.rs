@@ -75,9 +75,7 @@ impl Nemesis {
         let has_copies = !topology.ranks().any(|it| is_lost(it) && topology.partner(it).is_none_or(is_lost));
         let has_log =
             2 * topology.voters().into_iter().filter(|&it| is_lost(it)).count() < topology.voters().len();
-        // The last spare may still be fetching a checkpoint, and then these hosts must be waited for.
-        let is_for_good =
-            has_copies && has_log && !is_cut && job.agenda.rng.bool() && unheld(job, is_lost).is_none();
+        let is_for_good = has_copies && has_log && !is_cut && job.agenda.rng.bool();
         let mut outages = Vec::new();
         let heals = now + job.agenda.rng.up_to(4 * timeout + ms(10_000));
         for (at, &host) in hosts.iter().enumerate() {
@@ -195,7 +193,7 @@ impl Episode {
                     let disk = Disk::empty(&mut job.agenda.rng);
                     spare.started.push(start(job, (rank, spare.machine), disk, &self.voters.1));
                 }
-                let unheld = unheld(job, |_| false);
+                let unheld = unheld(job);
                 ensure!(
                     unheld.is_none(),
                     "promise 28: the takeover of {vacancy:?} leaves no holder of {unheld:?}"
@@ -216,12 +214,10 @@ fn start(job: &mut Job, (rank, machine): (Rank, usize), disk: Disk, voters: &[So
     pid
 }
 
-/// A kept block that is on the disk of no rank's newest process, but for the ranks that are lost.
-fn unheld(job: &Job, is_lost: impl Fn(Rank) -> bool) -> Option<BlockId> {
+/// A kept block that is on the disk of no rank's newest process.
+fn unheld(job: &Job) -> Option<BlockId> {
     let latest = job.processes.iter().map(|it| &it.caller.commit_state).max_by_key(|it| it.decided())?;
     let ranks = || (0..job.scenario.size() as u32).map(Rank);
-    let holds = |rank, id: &BlockId| {
-        !is_lost(rank) && job.processes[job.newest(rank)].disk.image.sealed.contains_key(id)
-    };
+    let holds = |rank, id: &BlockId| job.processes[job.newest(rank)].disk.image.sealed.contains_key(id);
     ranks().flat_map(|owner| latest.blocks_of(owner)).find(|id| !ranks().any(|rank| holds(rank, id)))
 }

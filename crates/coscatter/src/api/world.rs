@@ -89,7 +89,8 @@ impl World {
         crate::os::allocator::allow_idle(settings.job_config.stocked_heap_bytes());
         let engine = engine::start(&config, settings, &logs, &joining)?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
-        let Some((first_roster, restarted)) = engine.requests.joined_within(patience)? else {
+        let Some((first_roster, restarted)) = engine.requests.joined_within(patience, config.join_timeout)?
+        else {
             return Err(Error::JoinTimeout { missing: engine.requests.status()?.unreachable });
         };
         // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.

@@ -179,12 +179,6 @@ impl Job {
         ranks.iter().for_each(|&rank| fs::remove_dir_all(self.store(rank)).unwrap());
     }
 
-    fn await_copies(&self, ranks: &[usize]) {
-        ranks
-            .iter()
-            .for_each(|&rank| wait_until(|| self.ask(&[rank], Order::Shortage) == Got::Ranks(vec![])));
-    }
-
     fn stored_bytes(&self, rank: usize) -> u64 {
         let entries = fs::read_dir(self.store(rank)).unwrap().flatten();
         entries.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum()
@@ -201,7 +195,6 @@ fn every_host_in_turn_can_be_lost_since_its_replacement_gets_all_its_copies_back
         assert_eq!(job.restored_tag(&job.running()), 1);
         ranks.iter().for_each(|&rank| job.hosts[rank] += "-spare");
         job.restart(&ranks);
-        job.await_copies(&ranks);
     }
     job.kill(&job.all());
     job.restart(&job.all());
@@ -244,7 +237,7 @@ fn a_full_disk_fails_a_checkpoint_and_the_retry_replaces_the_one_before() {
 }
 
 #[test]
-fn a_replacement_joins_and_commits_before_it_has_the_checkpoint_and_gets_it_once_there_is_room() {
+fn a_replacement_without_room_for_the_checkpoint_fails_rounds_and_joins_once_it_has_stored_it() {
     let mut job = Job::start(&[1, 1, 1], &[]);
     let round = job.save(1, 4 * ITEMS);
     job.lose_machines(&[1]);
@@ -252,15 +245,14 @@ fn a_replacement_joins_and_commits_before_it_has_the_checkpoint_and_gets_it_once
     job.spawn(1);
     job.limit(&[1], Resource::Fsize, Some(1 << 20));
     job.resume(0);
-    assert_eq!(job.got(1), Got::Joined { restarted: true });
-    job.hear_of_restart(&[1], round.next());
-    assert_eq!(job.restored_tag(&[1]), 1);
-    job.commit(2);
-    wait_until(|| job.log(1).contains("checkpoint is a copy short: cannot store it: File too large"));
-    assert_eq!(job.ask(&[1], Order::Shortage), Got::Ranks(vec![Rank(1)]));
+    wait_until(|| job.log(1).contains("cannot store them: File too large"));
+    wait_until(|| job.ask(&[0], Order::Shortage) == Got::Ranks(vec![Rank(1)]));
+    wait_until(|| matches!(job.fail(&[0, 2], 2), Fault::Disk { rank: Rank(1), .. }));
+    assert_eq!(job.restored_tag(&[0, 2]), 1);
+    assert!(!job.has_answered(1));
 
     job.limit(&[1], Resource::Fsize, None);
-    job.await_copies(&[1]);
+    assert_eq!(job.got(1), Got::Joined { restarted: true });
     job.lose_machines(&[0, 2]);
     assert_eq!(
         job.ask(&[1], Order::Saving(Saving::Restore(vec![0, 1]))),
@@ -294,7 +286,7 @@ fn a_restore_that_finds_a_block_damaged_takes_the_copy_and_the_block_is_made_aga
     }
     assert_eq!(job.restored_tag(&job.all()), 1);
     wait_until(|| job.log(1).matches("is unusable").count() == 2);
-    job.await_copies(&[1]);
+    job.commit(2);
     job.lose_machines(&[2]);
     assert_eq!(job.restored_tag(&[0, 1]), 1);
 }

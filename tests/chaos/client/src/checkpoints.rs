@@ -4,7 +4,7 @@
 use crate::record::{both, describe, now};
 use crate::{Client, reader, typed};
 use chaos_workload::{Dice, Step};
-use coscatter::{Checkpoint, Rank};
+use coscatter::Checkpoint;
 use serde_json::json;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
@@ -30,18 +30,6 @@ fn note_last(client: &Client) -> Option<Checkpoint> {
     });
     client.record.put("last checkpoint", both(json!({"began": began}), fields));
     last.ok()?
-}
-
-/// Records when this rank begins and ends to be short of copies. A commit does not show that for a checkpoint.
-pub fn watch_copies(client: &Client) {
-    let (me, mut known) = (Rank(client.world.rank() as u32), None);
-    while let Some(status) = client.args.checkpoints.then(|| client.world.status().ok()).flatten() {
-        let is_short = status.short_of_copies.contains(&me);
-        if known.replace(is_short) != Some(is_short) {
-            client.record.put("copies", json!({"short": is_short}));
-        }
-        sleep(Duration::from_millis(10));
-    }
 }
 
 /// Restores any items, and opens the rounds that go with them, from a thread of its own.

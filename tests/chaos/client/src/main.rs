@@ -130,13 +130,9 @@ fn main() -> Result<()> {
         let client = client.clone();
         std::thread::spawn(move || watch::memory(&client));
     }
-    for task in [
-        reader::read_committed,
-        reader::probe_uncommitted,
-        checkpoints::keep_restoring,
-        checkpoints::watch_copies,
-        watch::leader,
-    ] {
+    for task in
+        [reader::read_committed, reader::probe_uncommitted, checkpoints::keep_restoring, watch::leader]
+    {
         let client = client.clone();
         std::thread::spawn(move || task(&client));
     }

@@ -19,7 +19,7 @@ pub(crate) struct Draft {
     pub written: u64,
     /// The last record before each flush that has no answer yet.
     flushes: VecDeque<u64>,
-    flush_gap: u64,
+    pub flush_gap: u64,
 }
 
 impl Draft {

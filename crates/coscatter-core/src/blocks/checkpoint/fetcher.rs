@@ -97,14 +97,6 @@ impl Fetcher {
         self.wants.extract_if(.., |key, _| key.2 == asker).last().map(|(key, _)| key.0)
     }
 
-    /// Whether another rank owes a restore an answer. A restore that all have refused may be waiting for the repair.
-    pub fn is_restoring(&self, me: Rank) -> bool {
-        let restores = self.wants.iter().filter(|(key, _)| key.2 != Asker::Repair);
-        restores
-            .flat_map(|(_, want)| &want.holders)
-            .any(|it| matches!(it, (holder, State::Asked(..)) if *holder != me))
-    }
-
     /// Asks whoever should be asked now, or gives up if nobody can answer.
     fn pursue(&mut self, mail: &mut Mail, key @ (id, number, asker): Key) {
         let (Some(want), now) = (self.wants.get_mut(&key), mail.now) else { return };

@@ -14,7 +14,7 @@ pub use index::{CheckpointIndex, Extent};
 
 use super::loads::{Load, Purpose};
 use super::message::{Lack, Message};
-use super::{Reading, Results};
+use super::{BlockStore, Reading, Results};
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{BlockId, Rank, Settings, Time};
@@ -45,8 +45,13 @@ impl Checkpoints {
         self.repair.lost.contains(&id)
     }
 
-    pub fn has_lost_any(&self) -> bool {
-        !self.repair.lost.is_empty()
+    pub fn lost(&self) -> usize {
+        self.repair.lost.len()
+    }
+
+    /// How many blocks this rank's disk lacks, and may yet get.
+    pub fn wanted(&self, block_store: &BlockStore) -> usize {
+        self.repair.wanted(block_store).count()
     }
 
     pub fn excuse(&mut self, now: Time, absence: Duration) {
@@ -62,11 +67,6 @@ impl Results {
     fn checkpoint_repair(&mut self) -> (&mut Repair, Means<'_>) {
         let Checkpoints { fetcher, repair, .. } = &mut *self.checkpoints;
         (repair, Means { fetcher, block_store: &mut self.block_store })
-    }
-
-    /// Whether this rank's disk lacks a block of the checkpoint, and may yet get it.
-    pub(super) fn wants_checkpoint(&self) -> bool {
-        self.checkpoints.repair.wanted(&self.block_store).next().is_some()
     }
 
     pub(super) fn is_of_last_checkpoint(&self, id: BlockId) -> bool {
@@ -159,10 +159,12 @@ impl Results {
         for asker in self.checkpoints.fetcher.received(mail.now, from, id, number) {
             if let Asker::Restore(ticket) = asker {
                 self.reader.done.push_back((ticket, Reading::Record(record.clone())));
+            } else {
+                let (repair, mut means) = self.checkpoint_repair();
+                repair.received(&mut means, mail.now, (id, number), record.clone());
+                self.shortage.note_record();
             }
         }
-        let (repair, mut means) = self.checkpoint_repair();
-        repair.received(&mut means, mail.now, (id, number), record);
     }
 
     pub(super) fn not_restored(&mut self, mail: &mut Mail, from: Rank, record: (BlockId, u64), lack: Lack) {
@@ -189,7 +191,9 @@ impl Results {
     /// The disk has answered a flush of some block, or else a seal.
     pub(super) fn note_written(&mut self, now: Time, block: (BlockId, bool), result: &Result<(), String>) {
         let (repair, mut means) = self.checkpoint_repair();
-        repair.written(&mut means, now, block, result);
+        if let Some(error) = repair.written(&mut means, now, block, result) {
+            self.shortage.refused(error);
+        }
     }
 
     pub(super) fn work_on_checkpoint(&mut self, mail: &mut Mail) {

@@ -1,12 +1,11 @@
-//! Gets back the blocks of the last checkpoint that this rank should hold, one after another, while rounds go on.
+//! Gets back the blocks of the last checkpoint that this rank should hold, one after another.
 //!
 //! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said in this epoch that it has none.
-//!
-//! A restore has the link first, since the whole job waits for it. Its records serve here too if they come in turn,
-//! so a replacement that restores its own items fetches them once.
+//! While any is wanted, the rank has not caught up.
 
 use super::fetcher::{Asker, Failure, Fetcher};
 use super::{CheckpointIndex, Draft};
+use crate::blocks::repair::RETRY_GAP;
 use crate::blocks::{BlockStore, Holders};
 use bytes::Bytes;
 use coscatter_base::{BlockId, CheckpointRecord, Malformed, Rank, Time};
@@ -14,10 +13,6 @@ use coscatter_channel::Mail;
 use coscatter_os::Allowance;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// The wait after a failure, and between two records while restores have the link or address space is scarce.
-const GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -32,8 +27,6 @@ pub(super) struct Repair {
     /// This outlasts an epoch, or the disk's answer to an old seal would pass for that to a new one.
     pub sealing: Option<BlockId>,
     pub wake_at: Option<Time>,
-    /// The last failure that was warned of.
-    warned: String,
 }
 
 struct Fetch {
@@ -47,8 +40,13 @@ struct Fetch {
 }
 
 impl Fetch {
-    fn has_room(&self, window: u64) -> bool {
-        self.next <= self.draft.as_ref().map_or(0, |draft| draft.last.min(draft.written + window))
+    /// Short of address space, it asks for one record at a time, and lets few wait for the disk.
+    fn has_room(&self, window: u64, is_scarce: bool) -> bool {
+        let most = |draft: &Draft| match is_scarce {
+            true => (draft.written + draft.flush_gap).min(draft.appended + 1),
+            false => draft.written + window,
+        };
+        self.next <= self.draft.as_ref().map_or(0, |draft| draft.last.min(most(draft)))
     }
 
     /// Gives the disk the records whose turn has come. True after the last.
@@ -118,32 +116,25 @@ impl Repair {
         if self.fetch.is_none() && self.sealing.is_none() && self.wake_at.is_none() {
             let id = self.wanted(means.block_store).next();
             self.fetch = id.map(|id| Fetch { id, next: 0, early: BTreeMap::new(), draft: None });
-            if let Some(BlockId { owner, .. }) = id.filter(|_| self.warned.is_empty()) {
-                tracing::warn!("rank {owner}'s part of the checkpoint is a copy short: fetching it");
-            }
         }
-        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.has_room(self.window)) else { return };
-        let must_yield =
-            fetch.next > 0 && (means.fetcher.is_restoring(mail.me) || !Allowance::has(2 * self.window_bytes));
-        while fetch.has_room(self.window) && !(must_yield && self.wake_at.is_some()) {
+        let Some(fetch) = &mut self.fetch else { return };
+        while fetch.has_room(self.window, !Allowance::has(2 * self.window_bytes)) {
             means.fetcher.want(mail, holders, (fetch.id, fetch.next, Asker::Repair));
             fetch.next += 1;
-            self.wake_at = must_yield.then_some(mail.now + GAP);
         }
     }
 
-    /// A record has come, whoever asked for it.
     pub fn received(&mut self, means: &mut Means, now: Time, (id, number): (BlockId, u64), record: Bytes) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.id == id);
         let Some((fetch, checkpoint)) = fetch.zip(self.checkpoint.as_ref()) else { return };
-        fetch.next += u64::from(number == fetch.next && fetch.has_room(self.window));
-        if number < fetch.next && fetch.draft.as_ref().is_none_or(|draft| number > draft.appended) {
-            fetch.early.insert(number, record);
-        }
+        fetch.early.insert(number, record);
         match fetch.write(means.block_store, checkpoint, self.window) {
             Ok(false) => {}
             Ok(true) => (self.fetch, self.sealing, self.wake_at) = (None, Some(id), None),
-            Err(error) => self.retry(means, now, id, &error.to_string()),
+            Err(error) => {
+                tracing::warn!("fetching rank {}'s part of the checkpoint again: {error}", id.owner);
+                self.retry(means, now, id);
+            }
         }
     }
 
@@ -161,37 +152,29 @@ impl Repair {
             );
         }
         // Otherwise a holder has heard of the next checkpoint, as this rank soon will.
-        self.wake_at = Some(if failure == Failure::Lost { now } else { now + GAP });
+        self.wake_at = Some(if failure == Failure::Lost { now } else { now + RETRY_GAP });
     }
 
-    /// The disk has answered a flush, or else a seal.
-    pub fn written(
+    /// The disk has answered a flush, or else a seal. Gives its error, if that is for a fetched block.
+    pub fn written<'a>(
         &mut self,
         means: &mut Means,
         now: Time,
         (id, is_seal): (BlockId, bool),
-        result: &Result<(), String>,
-    ) {
+        result: &'a Result<(), String>,
+    ) -> Option<&'a str> {
         let draft =
             self.fetch.as_mut().filter(|fetch| fetch.id == id && !is_seal).and_then(|it| it.draft.as_mut());
         let is_ours =
             draft.map(Draft::flushed).is_some() || self.sealing.take_if(|it| *it == id && is_seal).is_some();
-        match result {
-            Err(error) if is_ours => self.retry(means, now, id, error),
-            Ok(()) if is_ours && is_seal => self.warned.clear(),
-            Ok(()) | Err(_) => {}
-        }
+        let error = result.as_ref().err().filter(|_| is_ours)?;
+        self.retry(means, now, id);
+        Some(error)
     }
 
-    fn retry(&mut self, means: &mut Means, now: Time, id: BlockId, error: &str) {
+    fn retry(&mut self, means: &mut Means, now: Time, id: BlockId) {
         self.abandon(means);
         means.block_store.remove_stored(id);
-        self.wake_at = Some(now + GAP);
-        if std::mem::replace(&mut self.warned, error.to_owned()) != error {
-            tracing::warn!(
-                "rank {}'s part of the checkpoint is a copy short: cannot store it: {error}; trying again, so free or mend the disk",
-                id.owner
-            );
-        }
+        self.wake_at = Some(now + RETRY_GAP);
     }
 }

@@ -1,4 +1,5 @@
 //! Slow disks, and ranks that catch up.
 
 mod catching_up;
+mod checkpoints;
 mod slow_disks;

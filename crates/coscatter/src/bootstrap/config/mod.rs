@@ -78,7 +78,7 @@ pub struct Config {
     pub simd: Option<Simd>,
     /// `COSCATTER_TIMEOUT`: how long a rank may be silent before a round is refused. Default: 10 s.
     pub timeout: Duration,
-    /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take. Default: 300 s.
+    /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take, or stand still while it fetches blocks. Default: 300 s.
     pub join_timeout: Duration,
     /// `COSCATTER_DEADLINE`: the deadline of calls that give none. Default: none.
     // Off, since a call that meets it is in doubt, and the program must then ask for its outcome. Set it to bound the wait

@@ -353,6 +353,7 @@ impl Engine {
             }
             Notice::Joined { .. } if self.end.is_some() => {}
             Notice::CommitState(commit_state) => self.requests.set_commit_state(commit_state),
+            Notice::CatchingUp => self.requests.note_catching_up(),
             Notice::Joined { restarted } => self.requests.set_joined(restarted),
             // The caller may exit once it hears this, so it hears it last of all, as the request queue's end.
             Notice::Answer(_, Answer::Closed) => self.end = Some(End::Closed),

@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::ThreadId;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The memory of a batch of a read. It serves batch after batch.
 #[derive(Default)]
@@ -111,6 +111,8 @@ struct State {
     copies: Vec<(Round, usize, Weak<()>)>,
     /// The threads that may drive the engine.
     drivers: Vec<ThreadId>,
+    /// When the join last fetched part of a block.
+    fetched_at: Option<Instant>,
     /// Once joined: whether the job has a history.
     restarted: Option<bool>,
     end: Option<End>,
@@ -212,6 +214,10 @@ impl RequestQueue {
         self.lock().commit_state = commit_state;
     }
 
+    pub fn note_catching_up(&self) {
+        self.lock().fetched_at = Some(Instant::now());
+    }
+
     pub fn set_joined(&self, restarted: bool) {
         self.lock().restarted = Some(restarted);
         self.state.notify_all();
@@ -286,11 +292,22 @@ impl RequestQueue {
     }
 
     /// Waits until the node has joined. Gives the roster, and whether the job has a history.
-    pub fn joined_within(&self, patience: Duration) -> Result<Option<(Arc<Roster>, bool)>> {
-        let state = self.wait_until(patience, |state| state.restarted.is_some() || state.end.is_some())?;
-        match (state.roster.clone().zip(state.restarted), &state.end) {
-            (None, Some(end)) => Err(end.error()),
-            (joined, _) => Ok(joined),
+    ///
+    /// Blocks can be of any size, so beyond its `patience` it waits until nothing has been fetched for `timeout`.
+    pub fn joined_within(
+        &self,
+        mut patience: Duration,
+        timeout: Duration,
+    ) -> Result<Option<(Arc<Roster>, bool)>> {
+        loop {
+            let state =
+                self.wait_until(patience, |state| state.restarted.is_some() || state.end.is_some())?;
+            patience = state.fetched_at.map_or(Duration::ZERO, |at| timeout.saturating_sub(at.elapsed()));
+            match (state.roster.clone().zip(state.restarted), &state.end) {
+                (None, Some(end)) => return Err(end.error()),
+                (None, None) if !patience.is_zero() => {}
+                (joined, _) => return Ok(joined),
+            }
         }
     }
 
@@ -340,4 +357,15 @@ impl RequestQueue {
     pub fn commit_state(&self) -> Result<Arc<CommitState>> {
         Ok(self.enter()?.commit_state.clone())
     }
+}
+
+#[test]
+fn a_join_that_is_fetching_outlasts_its_patience_until_it_has_stood_still_for_the_timeout() {
+    let poll = mio::Poll::new().unwrap();
+    let requests = RequestQueue::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(), None);
+    assert!(matches!(requests.joined_within(Duration::ZERO, Duration::MAX), Ok(None)));
+    let (began, timeout) = (Instant::now(), Duration::from_millis(200));
+    requests.note_catching_up();
+    assert!(matches!(requests.joined_within(Duration::ZERO, timeout), Ok(None)));
+    assert!(began.elapsed() >= timeout);
 }
