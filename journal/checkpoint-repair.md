@@ -43,3 +43,9 @@ replies need no nonces, and a fetch goes on across epochs. A holder serves a que
 
 Two mistakes were the new tests' own. Simulated callers never stopped restoring, so the umpire never saw them idle. And after a loss beyond the tolerance, the chaos client named a round
 with a lost block again and again. Refusing that is right: the call would replace a whole checkpoint by one that can't be restored.
+
+## A second loss, which the allowances hid
+
+Without its excuse for any block that had left all disks, the simulator failed seeds 20 and 138 of the first 150. A lone rank had restarted on an intact disk, and joined without its checkpoint.
+While a rank waits for its first epoch it loads its newest blocks, of whatever kind. If the epoch began before the checkpoint's was decoded, that passed for a damaged scatter's, and was set aside.
+A larger job fetched it again from the partner, which hid the mistake. Such a load is now dropped. `a_restart_on_an_intact_disk_sets_no_checkpoint_aside` stages it.

@@ -186,11 +186,12 @@ impl Results {
             self.block_store.cached = None;
             self.loads.building = Some((id, Assembly::building(&self.recycler)));
         }
-        let Some((id, assembly)) = &mut self.loads.building else { return };
-        let id = *id;
-        if !self.block_store.sealed.contains(&id) {
+        let Some((id, _)) = self.loads.building else { return };
+        // A guess from before the first epoch can be the checkpoint's block, which would pass for a damaged scatter's.
+        if !self.block_store.sealed.contains(&id) || self.is_of_last_checkpoint(id) {
             return self.built(mail, id, None);
         }
+        let Some((_, assembly)) = &mut self.loads.building else { return };
         match assembly.work(quantum, drop) {
             Ok(None) => {
                 if let Some(first) = assembly.ask() {

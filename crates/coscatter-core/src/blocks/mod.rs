@@ -327,7 +327,7 @@ impl Results {
                         Message::Refusal(nonce, Refusal::NotYet)
                     }
                     Some(block) => values(block, nonce, components, places),
-                    None if self.block_store.sealed.contains(&id) => {
+                    None if self.block_store.sealed.contains(&id) && !self.is_of_last_checkpoint(id) => {
                         return self.loads.want(id).push((from, question));
                     }
                     None if self.commit_state.has_expired(id.round) && !self.commit_state.keeps(id) => {

@@ -41,3 +41,24 @@ fn a_checkpoint_outlives_the_loss_of_both_its_hosts_if_a_round_commits_in_betwee
     assert!(trial.job.judge.checkpoints.restored > before + 8);
     Ok(())
 }
+
+/// A rank begins to load its newest blocks before it knows their kinds. Each scatter has it come to the checkpoint's later.
+#[test]
+fn a_restart_on_an_intact_disk_sets_no_checkpoint_aside() -> Result<()> {
+    for scatters in 0..8 {
+        let mut scenario = idle(vec![0], Policy::Direct, small_budget_bytes(1));
+        (scenario.checkpoint_percent, scenario.job_config.keep) = (100, 8);
+        let mut trial = Trial::start(scenario)?;
+        trial.job.judge.checkpoints.until = Some(Round(1));
+        for _ in 0..=scatters {
+            let round = trial.call();
+            trial.commit(round)?;
+        }
+        trial.job.kill(0);
+        restart(&mut trial.job, 0, Fate::Intact, false);
+        trial.until("the restart", |job| job.processes[1].caller.has_joined)?;
+        trial.pass_time(ms(1000))?;
+        assert!(matches!(trial.job.checkpoint_copies()[..], [(_, 1)]), "after {scatters} scatters");
+    }
+    Ok(())
+}
