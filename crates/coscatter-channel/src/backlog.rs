@@ -3,11 +3,16 @@
 use super::distance::Discount;
 use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use super::outlet::Place;
+use super::share::Pairs;
 use super::window::{Path, Speed, Trip, Window};
 use bytes::Bytes;
 use coscatter_base::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
+
+/// If all frames wait this long, for this long, on a link that has been quick, the queue may be another program's.
+const FOREIGN_WAIT: Duration = Duration::from_millis(60);
+const FOREIGN_LASTS: Duration = Duration::from_secs(1);
 
 /// How a frame was sent.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +23,7 @@ pub(super) struct Timing {
     pub in_flight: Option<usize>,
     /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
     pub is_first: bool,
+    pub is_second: bool,
 }
 
 impl Timing {
@@ -41,6 +47,11 @@ pub(super) struct Backlog {
     pub absence: Duration,
     pub speed: Speed,
     pub is_brisk: bool,
+    pub is_below_share: bool,
+    /// Whether its link has ever been more than slow, and when the first and the last of a row of long waits ended.
+    was_quick: bool,
+    late: Option<[Time; 2]>,
+    pub pairs: Pairs,
     /// Its virtual time in fair queueing, and whether it is among the turns.
     pub served: u64,
     pub has_turn: bool,
@@ -62,7 +73,18 @@ impl Backlog {
         self.path.base().unwrap_or_default() + self.absence
     }
 
+    /// Whether its frames should go in pairs, to learn what its link could carry.
+    pub fn wants_pairs(&self) -> bool {
+        self.was_quick && self.late.is_some_and(|[first, last]| last >= first + FOREIGN_LASTS)
+    }
+
     pub fn judge(&mut self, now: Time, trip: Trip, in_flight: usize, has_been_clear: bool) {
+        self.was_quick |= self.speed != Speed::Slow;
+        let first = self.late.map_or(now, |[first, _]| first);
+        self.late = (trip.rise > trip.absence + FOREIGN_WAIT).then_some([first, now]);
+        if self.is_below_share && self.wants_pairs() {
+            return self.window.take_share(in_flight);
+        }
         self.window.judge(now, trip, in_flight, self.path.windows(), self.speed, self.is_brisk);
         let (had_base, windows) = (self.path.base().is_some(), self.path.windows());
         if self.path.review(now, trip, self.speed, has_been_clear) {

@@ -41,6 +41,11 @@ impl Frame {
         if length <= MAX_PAYLOAD_BYTES { Ok(length) } else { Err(Malformed("frame too long")) }
     }
 
+    /// Whether it should share no packet with the frame before it, since the gap between the two is measured.
+    pub fn begins_a_packet(&self) -> bool {
+        self.header[7] & 8 != 0
+    }
+
     /// The frame's size on a link.
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.payload.len()
@@ -104,6 +109,10 @@ pub(super) struct Header {
     pub eager: bool,
     /// The message goes on in the next frame of its lane.
     pub has_more: bool,
+    /// It left together with the frame before it in its lane.
+    pub is_second: bool,
+    /// By such pairs, the job takes less than its share of the way to the sender.
+    pub is_below_share: bool,
     /// How much the sender's link has lately brought it, and whether it has ever looked fast for a moment.
     pub speed: Speed,
     pub is_brisk: bool,
@@ -125,7 +134,8 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        let bits = [self.is_brisk, self.eager, self.has_more].into_iter();
+        let bits =
+            [self.is_below_share, self.is_second, self.is_brisk, self.eager, self.has_more].into_iter();
         let flags = bits.fold(self.speed as u8, |flags, bit| flags << 1 | u8::from(bit));
         let absence = u8::try_from(self.absence.as_millis() / u128::from(ABSENCE_UNIT_MS)).unwrap_or(u8::MAX);
         out.put_slice(&[self.kind as u8, self.hops, absence, flags]);
@@ -154,7 +164,9 @@ impl Header {
             absence: Duration::from_millis(u64::from(frame.header[6]) * ABSENCE_UNIT_MS),
             has_more: frame.header[7] & 1 != 0,
             eager: frame.header[7] & 2 != 0,
-            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 3)).ok_or(Malformed("unknown speed"))?,
+            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 5)).ok_or(Malformed("unknown speed"))?,
+            is_second: frame.begins_a_packet(),
+            is_below_share: frame.header[7] & 16 != 0,
             is_brisk: frame.header[7] & 4 != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
@@ -182,6 +194,8 @@ fn frames_match_the_wires_digest() {
                 has_more: true,
                 speed: Speed::Middling,
                 is_brisk: true,
+                is_second: true,
+                is_below_share: true,
                 clock_ms: 12,
                 absence: Duration::from_millis(44),
                 from,

@@ -16,6 +16,7 @@ mod pacer;
 mod peer;
 mod pools;
 mod read_window;
+mod share;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -355,6 +356,7 @@ impl Channels {
                 let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
                 if lane == Lane::Bulk {
+                    peer.backlog.pairs.note(now, HEADER_BYTES + bytes, header.is_second);
                     message =
                         message.and_then(|payload| peer.backlog.reassemble(now, payload, header.has_more));
                 }
@@ -402,6 +404,8 @@ impl Channels {
             hops,
             eager,
             has_more,
+            is_second: kind == Kind::Bulk && kept.is_some_and(|frame| frame.timing.is_second),
+            is_below_share: peer.backlog.pairs.is_below_share(&self.throttle.host_inflow),
             speed,
             is_brisk: self.throttle.inflow.is_brisk,
             clock_ms,

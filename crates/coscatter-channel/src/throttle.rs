@@ -14,6 +14,7 @@ use super::distance::Discount;
 use super::frame::{HEADER_BYTES, Header, Kind};
 use super::outlet::{Outlet, Place};
 use super::peer::{Lane, Peer, Unacked};
+use super::share::Inflow;
 use super::window::{AMPLE_QUEUE_TIME, Absence, LEAST_BYTES, Meter, QUEUE_TIME, Speed, Trip, Window};
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
@@ -69,6 +70,7 @@ pub(super) struct Throttle {
     best_trip: Duration,
     pub absence: Absence,
     pub inflow: Meter,
+    pub host_inflow: Inflow,
     outflow: Meter,
 }
 
@@ -101,6 +103,7 @@ impl Throttle {
     /// Bulk has come from another host.
     pub fn received(&mut self, now: Time, bytes: usize) {
         self.inflow.add(now, bytes, self.ranks_on_host, self.absence.before(now));
+        self.host_inflow.add(now, (HEADER_BYTES + bytes) * self.ranks_on_host);
         if self.inflow.is_brisk {
             self.outlet.skip_slow_start();
         }
@@ -134,10 +137,11 @@ impl Throttle {
         let backlog = &mut peer.backlog;
         let (lag, before) = (backlog.lag(), backlog.in_flight);
         (backlog.absence, backlog.speed, backlog.is_brisk) = (header.absence, header.speed, header.is_brisk);
+        backlog.is_below_share = header.is_below_share;
         backlog.path.time(1, (now.as_millis() as u32).wrapping_sub(header.clock_ms));
         let absence = header.absence + self.absence.before(now);
         for frame in control.chain(bulk) {
-            let Timing { at: sent_at, place, in_flight, is_first } = frame.timing;
+            let Timing { at: sent_at, place, in_flight, is_first, .. } = frame.timing;
             let took = now.saturating_sub(sent_at);
             backlog.path.note(now, sent_at, in_flight.is_some() && place.is_alone());
             let out_ms = header.clock_ms.wrapping_sub(sent_at.as_millis() as u32);
@@ -236,7 +240,7 @@ impl Channels {
     /// Sends all that is held for a rank of this host, as it is before there is a roster, so that other bulk can follow.
     pub(super) fn flush(&mut self, now: Time, to: Rank) {
         while self.peers.get(&to).is_some_and(|peer| !peer.backlog.held.is_empty()) {
-            self.send_fragment(now, to);
+            self.send_fragment(now, to, None);
         }
     }
 
@@ -246,7 +250,11 @@ impl Channels {
         if now < peer.backlog.window.rests_until {
             self.throttle.resting.insert((peer.backlog.window.rests_until, to));
         } else if peer.used_bytes(now) < peer.backlog.window.bytes {
-            self.send_fragment(now, to);
+            let is_pair = peer.backlog.wants_pairs();
+            self.send_fragment(now, to, is_pair.then_some(false));
+            if is_pair {
+                self.send_fragment(now, to, Some(true));
+            }
         } else if peer.excused(now) + LAG < peer.backlog.lag()
             && !self.throttle.resting.iter().any(|&(_, rank)| rank == to)
         {
@@ -261,7 +269,8 @@ impl Channels {
             .is_some_and(|it| !it.backlog.partial.is_empty() && it.backlog.partial_since <= by)
     }
 
-    fn send_fragment(&mut self, now: Time, to: Rank) {
+    /// If it is of a pair, `is_second` says which. Those are half as long.
+    fn send_fragment(&mut self, now: Time, to: Rank, is_second: Option<bool>) {
         let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
         let backlog = &mut peer.backlog;
         let Some((mut payload, eager)) = backlog.held.pop_front() else { return };
@@ -269,6 +278,11 @@ impl Channels {
         let is_short = !has_queued && !backlog.is_cut && payload.len() <= SHORT_BYTES;
         let window = backlog.window.bytes;
         let most = throttle.fragment_bytes().min((window / 2).max(window.clamp(LEAST_BYTES, PACKET_BYTES)));
+        let most = match is_second {
+            Some(false) => most.min(payload.len().max(LEAST_BYTES)) / 2,
+            Some(true) => most / 2 + 1,
+            None => most,
+        };
         let has_more = !is_short && payload.len() > most;
         backlog.is_cut = has_more;
         throttle.waiting -= usize::from(!has_more && backlog.held.is_empty());
@@ -285,8 +299,9 @@ impl Channels {
         let in_flight = peer.used_bytes(now);
         let is_filling = place.queued_bytes > throttle.outlet.window_bytes.min(throttle.open_bytes) / FILLING
             || in_flight > window / FILLING;
+        let (is_filling, eager) = is_second.map_or((is_filling, eager), |it| (it, it));
         let (in_flight, is_first) = (is_filling.then_some(in_flight), peer.came_from.is_none());
-        let timing = Timing { at: now, place, in_flight, is_first };
+        let timing = Timing { at: now, place, in_flight, is_first, is_second: is_second == Some(true) };
         let frame = Unacked { payload: payload.clone(), sum, paced, has_more, timing };
         let (number, way) = (peer.push(now, Lane::Bulk, frame), peer.way);
         self.emit(to, way, (Kind::Bulk, number, eager || is_filling), payload, sum);

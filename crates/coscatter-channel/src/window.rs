@@ -118,6 +118,12 @@ impl Window {
         is_widened
     }
 
+    /// A frame with so many bytes of the window in use has waited in another program's queue, which holding back would not shorten.
+    pub fn take_share(&mut self, used_bytes: usize) {
+        self.bytes = self.bytes.max((used_bytes as f64 * GROWTH[0]) as usize);
+        (self.called_for, self.rest, self.rests_until) = (usize::MAX, Duration::ZERO, Time::ZERO);
+    }
+
     /// Takes in the trip of a frame that was sent with so many bytes of the window in use.
     ///
     /// A distant peer is sent several `windows` at once. They share the least size, or a base that is too long would lengthen the queue.

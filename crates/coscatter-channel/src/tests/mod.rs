@@ -329,6 +329,8 @@ fn any_frame() -> impl Strategy<Value = Frame> {
             eager: hops % 2 == 0,
             has_more: hops % 3 == 0,
             speed: window::Speed::ALL[usize::from(hops) / 5 % 3],
+            is_second: hops % 4 == 0,
+            is_below_share: hops % 11 == 0,
             is_brisk: hops % 7 == 0,
             clock_ms: !number,
             absence: Duration::from_millis(4 * u64::from(hops)),
