@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-/// The most children that a rank has on its own host, and the most that it has on others.
+/// The most children that a rank has on its own host.
 const ARITY: usize = 8;
+/// Up to so many hosts, a second level of the tree costs more in hops than it saves the root in messages.
+const HOSTS_OF_ONE_LEVEL: usize = 16;
 const VOTERS: usize = 5;
 /// A rank with so many connections to other hosts can still give each a long window, and the ranks of a host have about as many each.
 const GATEWAY_PEERS: usize = 32;
@@ -97,7 +99,8 @@ impl Roster {
 
     /// The same ranks under a tree of one level, to show what the tree saves.
     pub fn flattened(mut self) -> Roster {
-        self.topology.arity = self.member_infos.len();
+        (self.topology.near_arity, self.topology.far_arity) =
+            (self.member_infos.len(), self.member_infos.len());
         self
     }
 
@@ -115,14 +118,24 @@ pub struct Topology {
     members: Vec<Vec<Rank>>,
     partners: Vec<Rank>,
     voters: Vec<Rank>,
-    arity: usize,
+    /// The most children that a rank has on its own host, and on others.
+    near_arity: usize,
+    far_arity: usize,
 }
 
 impl Topology {
     /// From each rank's host, in rank order.
     pub fn new<Name: Ord>(hosts: impl IntoIterator<Item = Name>) -> Topology {
         let (places, members) = grouped(hosts);
-        Topology { partners: partners(&members), voters: voters(&members), places, members, arity: ARITY }
+        let far_arity = far_arity(members.len());
+        Topology {
+            partners: partners(&members),
+            voters: voters(&members),
+            places,
+            members,
+            near_arity: ARITY,
+            far_arity,
+        }
     }
 
     /// Places copies and voters by failure domains, each of which has whole hosts.
@@ -207,24 +220,26 @@ impl Topology {
     pub fn parent(&self, rank: Rank) -> Option<Rank> {
         match (self.host(rank), self.local_rank(rank)) {
             (Host(0), 0) => None,
-            (host, 0) => Some(self.members[(host.index() - 1) / self.arity][0]),
-            (host, local_rank) => Some(self.members(host)[(local_rank - 1) / self.arity]),
+            (host, 0) => Some(self.members[(host.index() - 1) / self.far_arity][0]),
+            (host, local_rank) => Some(self.members(host)[(local_rank - 1) / self.near_arity]),
         }
     }
 
     /// The most links between hosts that lie on a way to the root.
     pub fn depth(&self) -> u32 {
-        let up = |&host: &usize| host.checked_sub(1).map(|it| it / self.arity);
+        let up = |&host: &usize| host.checked_sub(1).map(|it| it / self.far_arity);
         std::iter::successors(Some(self.hosts() - 1), up).count() as u32 - 1
     }
 
     /// The children in the tree: first those on other hosts, which have the longest way to go.
     pub fn children(&self, rank: Rank) -> Vec<Rank> {
         let (host, local_rank) = (self.host(rank), self.local_rank(rank));
-        let hosts = self.members.iter().skip(host.index() * self.arity + 1);
-        let far = hosts.take(if local_rank == 0 { self.arity } else { 0 }).map(|members| members[0]);
-        far.chain(self.members(host).iter().skip(local_rank * self.arity + 1).take(self.arity).copied())
-            .collect()
+        let hosts = self.members.iter().skip(host.index() * self.far_arity + 1);
+        let far = hosts.take(if local_rank == 0 { self.far_arity } else { 0 }).map(|members| members[0]);
+        far.chain(
+            self.members(host).iter().skip(local_rank * self.near_arity + 1).take(self.near_arity).copied(),
+        )
+        .collect()
     }
 
     /// The rank that keeps the copy of `owner`'s block: on another host, if there is one.
@@ -240,6 +255,16 @@ impl Topology {
     /// The ranks that keep the log, spread over the hosts. Rank 0 is the first.
     pub fn voters(&self) -> Vec<Rank> {
         self.voters.clone()
+    }
+}
+
+/// The least arity with which two levels hold all `hosts`.
+fn far_arity(hosts: usize) -> usize {
+    let root = hosts.isqrt().max(ARITY);
+    if hosts <= HOSTS_OF_ONE_LEVEL {
+        HOSTS_OF_ONE_LEVEL
+    } else {
+        root + usize::from(1 + root + root * root < hosts)
     }
 }
 
@@ -318,7 +343,16 @@ mod tests {
     #[test]
     fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
         let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
-        assert_eq!([1, 2, 9, 10, 73, 74, 585, 586].map(depth), [0, 1, 1, 2, 2, 3, 3, 4]);
+        assert_eq!([1, 2, 16, 17, 73, 74, 1057, 2048].map(depth), [0, 1, 1, 2, 2, 2, 2, 2]);
+    }
+
+    #[test]
+    fn a_host_has_about_the_root_of_the_hosts_as_children() {
+        for hosts in 65..1200usize {
+            let topology = Topology::new(0..hosts);
+            assert_eq!(topology.depth(), 2);
+            assert!(topology.children(Rank(0)).len() <= hosts.isqrt() + 1);
+        }
     }
 
     #[test]

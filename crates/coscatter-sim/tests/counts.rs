@@ -72,12 +72,18 @@ fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
     }
 }
 
+/// A parent in the tree has the root of the hosts as children, which at 64 hosts is 8. Each further one
+/// is sent the plan, the counts, the outcome, and now and then a heartbeat.
+fn frames_for_further_children(counts: &Counts) -> f64 {
+    4.0 * ((counts.topology.hosts() as f64).sqrt().ceil() - 8.0)
+}
+
 /// Two hops over a square of hosts. A host sends one message to each host of its row and of its column, and acknowledges
-/// as many. The tree, the log and the copies add up to 40 frames.
+/// as many. The tree, the log and the copies add up to 40 frames at 64 hosts.
 fn few_random_writes_take_few_frames(job: &mut Job) {
     let counts = job.round(Pattern::Calm, 1000, 500);
     let side = (counts.topology.hosts() as f64).sqrt();
-    assert!(counts.frames().0 <= 4.0 * side + 40.0, "{counts}");
+    assert!(counts.frames().0 <= 4.0 * side + 40.0 + frames_for_further_children(&counts), "{counts}");
 }
 
 /// What a link of 500 Mbit/s carries in a millisecond.
@@ -110,7 +116,8 @@ fn costs_follow_what_moves((hosts, ranks_each): (usize, usize), storms: &[(usize
     let mut job = Job::new((hosts, ranks_each), Policy::Adaptive);
     for (few, many) in at_64.iter().zip(job.local_rounds()) {
         let ((most, mean), (most_at_64, mean_at_64)) = (many.frames(), few.frames());
-        assert!(most <= 1.5 * most_at_64 && mean <= 1.5 * mean_at_64, "{few}\n{many}");
+        assert!(most <= 1.5 * most_at_64 + frames_for_further_children(&many), "{few}\n{many}");
+        assert!(mean <= 1.5 * mean_at_64, "{few}\n{many}");
     }
     few_random_writes_take_few_frames(&mut job);
     jumps_are_caught(&mut job, storms);
