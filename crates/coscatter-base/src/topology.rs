@@ -9,8 +9,8 @@ use std::net::SocketAddr;
 
 /// The most children that a rank has on its own host.
 const ARITY: usize = 8;
-/// Up to so many hosts, a second level of the tree costs more in hops than it saves the root in messages.
-const HOSTS_OF_ONE_LEVEL: usize = 16;
+/// The most that it has on others. With more, their summaries and counts would overload its link in small rounds.
+const MOST_FAR_ARITY: usize = 16;
 const VOTERS: usize = 5;
 /// A rank with so many connections to other hosts can still give each a long window, and the ranks of a host have about as many each.
 const GATEWAY_PEERS: usize = 32;
@@ -227,8 +227,7 @@ impl Topology {
 
     /// The most links between hosts that lie on a way to the root.
     pub fn depth(&self) -> u32 {
-        let up = |&host: &usize| host.checked_sub(1).map(|it| it / self.far_arity);
-        std::iter::successors(Some(self.hosts() - 1), up).count() as u32 - 1
+        levels(self.hosts(), self.far_arity) as u32
     }
 
     /// The children in the tree: first those on other hosts, which have the longest way to go.
@@ -258,14 +257,15 @@ impl Topology {
     }
 }
 
-/// The least arity with which two levels hold all `hosts`.
+/// The least arity that gives the tree over `hosts` its fewest levels. journal/flatter-tree.md has the figures.
 fn far_arity(hosts: usize) -> usize {
-    let root = hosts.isqrt().max(ARITY);
-    if hosts <= HOSTS_OF_ONE_LEVEL {
-        HOSTS_OF_ONE_LEVEL
-    } else {
-        root + usize::from(1 + root + root * root < hosts)
-    }
+    let is_as_flat = |&arity: &usize| levels(hosts, arity) == levels(hosts, MOST_FAR_ARITY);
+    (ARITY..MOST_FAR_ARITY).find(is_as_flat).unwrap_or(MOST_FAR_ARITY)
+}
+
+fn levels(hosts: usize, arity: usize) -> usize {
+    let up = |&host: &usize| host.checked_sub(1).map(|it| it / arity);
+    std::iter::successors(Some(hosts.saturating_sub(1)), up).count() - 1
 }
 
 /// Groups the ranks that have one name, in the order of their first. Also gives each rank's group, and its place in that.
@@ -343,16 +343,13 @@ mod tests {
     #[test]
     fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
         let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
-        assert_eq!([1, 2, 16, 17, 73, 74, 1057, 2048].map(depth), [0, 1, 1, 2, 2, 2, 2, 2]);
+        assert_eq!([1, 2, 17, 18, 273, 274, 4369].map(depth), [0, 1, 1, 2, 2, 3, 3]);
     }
 
     #[test]
-    fn a_host_has_about_the_root_of_the_hosts_as_children() {
-        for hosts in 65..1200usize {
-            let topology = Topology::new(0..hosts);
-            assert_eq!(topology.depth(), 2);
-            assert!(topology.children(Rank(0)).len() <= hosts.isqrt() + 1);
-        }
+    fn a_host_has_no_more_children_than_the_fewest_levels_need() {
+        let children = |hosts: u32| Topology::new(0..hosts).children(Rank(0)).len();
+        assert_eq!([17, 64, 80, 256, 1000, 2048].map(children), [16, 8, 9, 16, 10, 13]);
     }
 
     #[test]

@@ -72,18 +72,21 @@ fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
     }
 }
 
-/// A parent in the tree has the root of the hosts as children, which at 64 hosts is 8. Each further one
+/// A parent in the tree has at most the root of the hosts as children, which at 64 hosts is 8. Each further one
 /// is sent the plan, the counts, the outcome, and now and then a heartbeat.
 fn frames_for_further_children(counts: &Counts) -> f64 {
-    4.0 * ((counts.topology.hosts() as f64).sqrt().ceil() - 8.0)
+    let hosts = counts.topology.hosts();
+    let children = (1..hosts).filter(|&host| counts.are_joined_by_tree(0, host)).count() as f64;
+    assert!(children <= (hosts as f64).sqrt().ceil());
+    4.0 * (children - 8.0)
 }
 
 /// Two hops over a square of hosts. A host sends one message to each host of its row and of its column, and acknowledges
-/// as many. The tree, the log and the copies add up to 40 frames at 64 hosts.
+/// as many. The tree, the log and the copies add up to 40 frames.
 fn few_random_writes_take_few_frames(job: &mut Job) {
     let counts = job.round(Pattern::Calm, 1000, 500);
     let side = (counts.topology.hosts() as f64).sqrt();
-    assert!(counts.frames().0 <= 4.0 * side + 40.0 + frames_for_further_children(&counts), "{counts}");
+    assert!(counts.frames().0 <= 4.0 * side + 40.0, "{counts}");
 }
 
 /// What a link of 500 Mbit/s carries in a millisecond.
