@@ -82,11 +82,11 @@ fn frames_for_further_children(counts: &Counts) -> f64 {
 }
 
 /// Two hops over a square of hosts. A host sends one message to each host of its row and of its column, and acknowledges
-/// as many. The tree, the log and the copies add up to 40 frames.
+/// as many. The tree, the log and the copies add up to 40 frames at 64 hosts.
 fn few_random_writes_take_few_frames(job: &mut Job) {
     let counts = job.round(Pattern::Calm, 1000, 500);
     let side = (counts.topology.hosts() as f64).sqrt();
-    assert!(counts.frames().0 <= 4.0 * side + 40.0, "{counts}");
+    assert!(counts.frames().0 <= 4.0 * side + 40.0 + frames_for_further_children(&counts), "{counts}");
 }
 
 /// What a link of 500 Mbit/s carries in a millisecond.
