@@ -23,7 +23,6 @@ pub use accumulator::{Accumulator, NEW_SLOT_BYTES, slot_bytes};
 pub(crate) use block::REMEMBERED_ROUNDS;
 pub use block::{Block, BlockError, LocalCopy, Lookup, OpenRound, Recycler};
 pub use element::{Element, identity};
-pub(crate) use encoding::{decode_counts, encode_counts};
 pub use located::Located;
 pub use piece::Piece;
 pub use run::{Entry, Run};

@@ -35,11 +35,11 @@ pub(crate) enum Message {
     /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
     Sent {
         until: u32,
-        counts: Vec<u8>,
+        counts: Vec<(u64, u64)>,
     },
     Expected {
         until: u32,
-        counts: Vec<u8>,
+        counts: Vec<(u64, u64)>,
     },
     /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
     Requests(Grant),

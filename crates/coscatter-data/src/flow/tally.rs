@@ -8,7 +8,6 @@
 use super::context::Context;
 use super::message::Message;
 use super::outbox::Outbox;
-use crate::combine::{decode_counts, encode_counts};
 use coscatter_base::{Malformed, Rank};
 
 /// What is counted. The steps close in this order.
@@ -86,9 +85,17 @@ impl Tally {
         self.sorted = self.counts.len();
     }
 
-    /// The counts of a message for the steps `from..until`.
-    fn expand(&self, (from, until): (u32, u32), bytes: &[u8]) -> Result<Vec<(u64, u64)>, Malformed> {
-        let counts = decode_counts(bytes)?;
+    /// The counts of a message for the steps `from..until`, with their keys made whole again.
+    fn expand(
+        &self,
+        (from, until): (u32, u32),
+        mut counts: Vec<(u64, u64)>,
+    ) -> Result<Vec<(u64, u64)>, Malformed> {
+        let mut key = 0u64;
+        for (gap, _) in &mut counts {
+            key = key.saturating_add(*gap);
+            *gap = key;
+        }
         let keys = u64::from(from) * self.ranks..u64::from(until) * self.ranks;
         let is_sound = (from..=self.received.len() as u32).contains(&until)
             && counts.iter().all(|(key, _)| keys.contains(key));
@@ -96,13 +103,13 @@ impl Tally {
     }
 
     /// A child's subtree has closed the steps before `until`.
-    pub fn sent(&mut self, child: Rank, until: u32, counts: Vec<u8>) -> Result<(), Malformed> {
+    pub fn sent(&mut self, child: Rank, until: u32, counts: Vec<(u64, u64)>) -> Result<(), Malformed> {
         let at = self
             .children
             .iter()
             .position(|&(rank, _)| rank == child)
             .ok_or(Malformed("counts from no child"))?;
-        let counts = self.expand((self.children[at].1, until), &counts)?;
+        let counts = self.expand((self.children[at].1, until), counts)?;
         self.children[at].1 = until;
         self.counts.extend(counts);
         self.compact_if_long();
@@ -124,7 +131,7 @@ impl Tally {
         let counts = std::mem::replace(&mut self.counts, open);
         (self.sent_until, self.sorted) = (until, self.counts.len());
         match parent {
-            Some(parent) => outbox.tell(parent, &Message::Sent { until, counts: encode_counts(&counts) }),
+            Some(parent) => outbox.tell(parent, &Message::Sent { until, counts: as_gaps(counts) }),
             None => self.spread(context, outbox, until, counts),
         }
         true
@@ -136,9 +143,9 @@ impl Tally {
         context: &Context,
         outbox: &mut Outbox,
         until: u32,
-        counts: Vec<u8>,
+        counts: Vec<(u64, u64)>,
     ) -> Result<(), Malformed> {
-        let counts = self.expand((self.expected.len() as u32, until), &counts)?;
+        let counts = self.expand((self.expected.len() as u32, until), counts)?;
         self.spread(context, outbox, until, counts);
         Ok(())
     }
@@ -158,7 +165,7 @@ impl Tally {
             }
         }
         for (&(child, _), counts) in self.children.iter().zip(shares) {
-            outbox.tell(child, &Message::Expected { until, counts: encode_counts(&counts) });
+            outbox.tell(child, &Message::Expected { until, counts: as_gaps(counts) });
         }
     }
 
@@ -187,4 +194,11 @@ impl Tally {
     pub fn bytes(&self) -> usize {
         size_of_val(&self.counts[..])
     }
+}
+
+/// Sorted keys are close together, and their gaps take a byte.
+fn as_gaps(mut counts: Vec<(u64, u64)>) -> Vec<(u64, u64)> {
+    let mut last = 0;
+    counts.iter_mut().for_each(|(key, _)| *key -= std::mem::replace(&mut last, *key));
+    counts
 }

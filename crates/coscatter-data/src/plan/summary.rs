@@ -25,7 +25,7 @@ const ENTRY_BITS: f64 = 61.0;
 const REMAINDER_BITS: f64 = 8.0;
 /// A point is a gap of one or two bytes wherever summaries are a noticeable part of the traffic.
 const POINT_BITS: f64 = 12.0;
-/// What a parent is charged for a subtree's counts for one rank: about a byte for each of several sweeps.
+/// What a subtree's counts for one rank take: 3 bytes as a merger and 1 as a relay, before the plan and again under it.
 const COUNTS_BITS: f64 = 64.0;
 
 /// Some entries, all put at one cell near those that they are for.

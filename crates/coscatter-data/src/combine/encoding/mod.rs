@@ -6,15 +6,12 @@
 mod batch;
 mod bits;
 mod column;
-mod counts;
 mod extras;
 mod floats;
 mod integers;
 mod positions;
 #[cfg(target_arch = "x86_64")]
 mod x86;
-
-pub(crate) use counts::{decode_counts, encode_counts};
 
 use super::run::Run;
 use bits::{Reader, Writer};
