@@ -16,7 +16,8 @@ Only the model ran on the quiet machine, once for each row and with two steps. A
 | the same, with windows and fragments twice as large | | 1.32; 1.35 | | |
 
 The model's last two rows had 25 and 15 s of waiting for the host's cores, in about 2,000 core-seconds. The other flow runs into one of four hosts,
-at 100 Mbit/s with a queue of 200 ms. A step then takes about 2 s for 1 s alone, though over the whole minute the flow still gets about 72 Mbit/s, since the job pauses between steps.
+at 100 Mbit/s with a queue of 200 ms. A step then takes 2.6 to 2.8 s for 1 s alone, which is only just a third. Over the whole minute the flow gets 78 Mbit/s.
+With the flow going out of that host, a step takes 1.1 s, and the flow gets 42.
 
 ## Why packet pairs
 
@@ -24,7 +25,8 @@ No rule on waits alone can tell another program's queue from 44 of our own sende
 Nor can the rate that a link has had, since it may have slowed. Two frames that leave together arrive 4 ms apart on the one link, and 40 us on the other.
 The first is written with `MSG_EOR`, or TCP would put both in one packet. With real TCP behind `tbf`, single pairs on a link of 7.5 MB/s gave 0.03 to 92 MB/s, so only a median is of use.
 
-The rule first applied after three late frames, which gave 21 steps. A link at half speed has those too, and the test of its weights failed.
+The rule first applied after three late frames, which gave 17 to 21 steps. A link at half speed has those too, and the test of its weights failed.
+Keeping it on through the other flow's back-offs, with a share of 70%, gave 13, 14 and 17 steps in a debug build, and a kill behind a slowed link took 1.4 s. That was left out.
 
 ## The throttle that lost
 
