@@ -139,11 +139,12 @@ fn memory_stays_within_its_bound_with_small_budgets_and_blocks_that_add_little_t
 }
 
 /// Keeps rank 5 stopped but for moments. Stopping it once could miss the exchange, or come before the plan.
-fn with_a_stalling_receiver(settings: &str) -> Outcome {
+fn with_a_stalling_receiver(hosts: u32, settings: &str) -> Outcome {
     const STALLS: u32 = 30;
     // Such values hardly combine, so a sender has far more for the receiver than its budget holds.
     let options = "binades --writes 6e6 --cells 1e6 --warmup 0 --steps 1";
-    let mut running = Bench::start("-n 6 --hosts 6", &format!("{BUDGET} {settings}"), options);
+    let mut running =
+        Bench::start(&format!("-n {hosts} --hosts {hosts}"), &format!("{BUDGET} {settings}"), options);
     running.wait_for_step(0);
     let (receiver, ended) = (running.pid_of(5), AtomicBool::new(false));
     // The descriptor keeps naming this process after its id is free for another.
@@ -166,8 +167,11 @@ fn with_a_stalling_receiver(settings: &str) -> Outcome {
 #[test]
 fn senders_wait_for_a_stalled_receiver_and_memory_stays_within_its_bound() {
     let _alone = alone();
-    let outcome = with_a_stalling_receiver("");
-    assert!(is_within_bound(&outcome));
-    assert!(outcome.figures("/credit_stalls")[0] > 0.0);
-    assert!(!CAN_PLANT || !is_within_bound(&with_a_stalling_receiver("PLANTED=no-credit")));
+    for hosts in [6, 24] {
+        let outcome = with_a_stalling_receiver(hosts, "");
+        assert!(is_within_bound(&outcome));
+        assert!(outcome.figures("/credit_stalls")[0] > 0.0);
+    }
+    // Among few hosts, even a sender without credit is held back by the pages that wait for its own merger.
+    assert!(!CAN_PLANT || !is_within_bound(&with_a_stalling_receiver(24, "PLANTED=no-credit")));
 }
