@@ -1,13 +1,13 @@
 # A flatter tree
 
-**Decision.** Over the hosts, the tree has the fewest levels that 16 children allow, and the least arity from 8 up that gives those.
+**Decision.** Over the hosts, the tree has two levels, or the fewest that 16 children allow, and the least arity from 8 up that gives those.
 
 | tree over the hosts | levels at 16, 80, 256 and 1,000 hosts | the busiest link over the mean at 1,000 hosts of two ranks: storms of 10,000 and 40,000 writes |
 |---|---|---|
 | arity 8, as it was | 2, 3, 3, 4 | under 1.15 |
 | two levels, with the root of the hosts as arity (*Hang all hosts in a tree of two levels*) | 1, 2, 2, 2 | 1.75, 1.37 |
 | the same with coded counts (*Send the tally's counts as Rice-coded differences*) | 1, 2, 2, 2 | 1.26, 1.19 |
-| **at most 16 children** | 1, 2, 2, 3 | under 1.15 |
+| **at most 16 children** | 2, 2, 2, 3 | under 1.15 |
 
 All are the simulator's counts. The limit of 1.15 is that of `tests/counts.rs`.
 
@@ -22,6 +22,10 @@ Neighbouring ranks have like counts, and their differences take under a byte eac
 What is left is probably the summaries, whose sum grows as the root of the arity; I did not break it down.
 
 By calculation the excess is 4 ms of a link of 250 Mbit/s, and the third level costs four hops. Which is dearer depends on real hosts' hops. The brief asks that no link take more than its share, so the limit stayed and the tree gave way.
+
+## One level for up to 17 hosts
+
+That was built, and taken back. The fault tests of 10 to 17 hosts then had no host in the middle of the tree, and so passed without staging what they are for. Its gain was not measured.
 
 ## The coded counts came out again
 

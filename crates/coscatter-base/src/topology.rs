@@ -257,9 +257,9 @@ impl Topology {
     }
 }
 
-/// The least arity that gives the tree over `hosts` its fewest levels. journal/flatter-tree.md has the figures.
+/// The least arity that gives the tree over `hosts` two levels, or else its fewest. journal/flatter-tree.md has the figures.
 fn far_arity(hosts: usize) -> usize {
-    let is_as_flat = |&arity: &usize| levels(hosts, arity) == levels(hosts, MOST_FAR_ARITY);
+    let is_as_flat = |&arity: &usize| levels(hosts, arity) <= levels(hosts, MOST_FAR_ARITY).max(2);
     (ARITY..MOST_FAR_ARITY).find(is_as_flat).unwrap_or(MOST_FAR_ARITY)
 }
 
@@ -343,13 +343,13 @@ mod tests {
     #[test]
     fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
         let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
-        assert_eq!([1, 2, 17, 18, 273, 274, 4369].map(depth), [0, 1, 1, 2, 2, 3, 3]);
+        assert_eq!([1, 2, 9, 10, 273, 274, 4369].map(depth), [0, 1, 1, 2, 2, 3, 3]);
     }
 
     #[test]
     fn a_host_has_no_more_children_than_the_fewest_levels_need() {
         let children = |hosts: u32| Topology::new(0..hosts).children(Rank(0)).len();
-        assert_eq!([17, 64, 80, 256, 1000, 2048].map(children), [16, 8, 9, 16, 10, 13]);
+        assert_eq!([17, 64, 80, 256, 1000, 2048].map(children), [8, 8, 9, 16, 10, 13]);
     }
 
     #[test]
