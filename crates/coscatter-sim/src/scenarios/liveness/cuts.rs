@@ -76,8 +76,12 @@ fn a_death_is_heard_with_time_to_spare_also_if_the_leader_needs_the_voters_behin
 
 #[test]
 fn a_death_is_heard_with_time_to_spare_also_by_the_victims_child_behind_a_fresh_cut() {
-    // Rank 18, of host 9, is no voter. Its parent is rank 2, of host 1.
-    sweep(|| job(&[2; 11], ms(10_000), 100), &[[1, 9], [0, 1]], &[100, 1000], &[2, 3, 18, 19], ms(600));
+    let topology = Topology::new((0..36).map(|rank| rank / 2));
+    assert!(topology.parent(Rank(18)) == Some(Rank(2)) && !topology.voters().contains(&Rank(18)));
+    for hosts in [11, topology.hosts()] {
+        let job = || job(&vec![2; hosts], ms(10_000), 100);
+        sweep(job, &[[1, 9], [0, 1]], &[100, 1000], &[2, 3, 18, 19], ms(600));
+    }
 }
 
 #[test]
