@@ -98,3 +98,35 @@ The last two runs were of its harness, unchanged. In both, the scene of a kill a
   The other showed [a late name](bug-joiner-that-hangs.md). Acknowledgements, a read's patience and the store's takeover have changed since; 3,000 seeds with `--moves` passed after that.
 - **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. At cc17960, 10,000 each of *mild*, *single* and *aftershock* passed.
   One of 10,000 *partition* seeds failed there, which was [a bug](bug-45-wrong-rank-named.md#a-lost-acknowledgement-found-by-a-new-seed), and is fixed. So was [one *aftershock* seed](bug-70-orphans-swamp-rank-0.md) at edfeb7b.
+
+## The rebuilt data path, checkpoints, spares and export
+
+**No job showed a wrong value, a lost scatter or a split outcome. One lost a checkpoint, and one input broke the memory bound. Both are fixed.**
+
+Python callers recorded each call and answer. Their steps drew from all types and operations, 1 to 17 components, blocks, uneven ranges and grids, callbacks, patterns, `out=` and `stored=False`.
+Writes were local, hot or even, and values wide, cancelling, tied or special. Each attempt had new values. The reference was an exact integer sum with no library code.
+Jobs had 1 to 105 ranks, on up to 36 pretend hosts. Ranks and hosts were killed, paused, cut off, reset, moved, and restarted on old and empty disks. The load was about 45 to 240.
+
+| commit | jobs | processes | faults | takeovers by spares | scatters compared | checkpoints taken | exports | broken |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 1d5b4f33 | 6 | 330 | 81 | 15 | 6,002 | 526 | 28 | |
+| 4fc19df2, with own writes | 13 | 464 | 112 | 11 | 4,373 | 330 | 34 | the two below |
+| 15557d7c, with both fixes | 6 | 611 | 107 | 14 | 1,236 | 111 | 32 | |
+| be03fb4c, with the flatter tree | 8 | 549 | 127 | 19 | 5,861 | 559 | 80 | |
+| 0cac2fe0 | 3 | 402 | 49 | 10 | 574 | 52 | 16 | |
+
+That covers promises 1 to 10, 13 and 23 to 29, each in its main claim. In all, 12,324 restores gave the saved bytes, and `out` was untouched after 13,055 failed calls.
+Of the scatters, 420 had hot ranges and 512 several passes. Five jobs began under the release and resumed under the new code.
+C callers with two open rounds held too: 160 ranks with 19 faults at 4fc19df2, and 210 ranks on 70 hosts with 26 faults at be03fb4c. At both, so did 240 million writes to one cell, and arrays of up to 2^50 cells.
+
+- **A checkpoint was lost to two disks in turn.** An emptied host joined and voted while it still fetched 48 MB a rank. After two commits its partner's host was emptied, and `restore` gave *lost*.
+  The documents allowed that, but a node must catch up before it votes. Since 4faa95e6 the join waits, and the same scene passes.
+- **Own writes with rare outliers took 1.06 times the memory bound,** at a budget of 22 MiB. Since 001c278a they take 0.11 of it. The worst input since took 0.69.
+- `coscatter export` refuses if one `--store` is an empty folder, as a replaced disk's is. It names that folder.
+
+The check can fail: the planted `inexact-sum` gave 39 violations in 190 scatters, and `doubled-frame` 143 in 322.
+But it missed two bugs that the first two commits had, and that others found: a hang on fast links (892408d9), and a checkpoint's block that a restart set aside (15557d7c).
+The harness's own faults kept four jobs from starting, which are left out, and gave one false alarm: a kill of a tenth of 8 ranks killed nobody.
+
+Not checked: the promised times, power losses and failing disks (stores were in memory), Fortran and Rust callers, `COSCATTER_DOMAIN`, and promises 16 to 22.
+Memory was sampled only in scatters without faults, and without code or socket buffers.
