@@ -146,6 +146,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
 | [tests-that-hang-on-chance](tests-that-hang-on-chance.md) | Why does one byte more in a message turn a simulated test red, and what gave those tests more margin? |
+| [check-of-changed-tests-after-limbs](check-of-changed-tests-after-limbs.md) | Did the new data path, spares and checkpoints weaken any test? |
 | [seeds-after-the-rules](seeds-after-the-rules.md) | Do the model check and 93,000 new seeds pass under the rules for worlds and stores? |
 | [build-times](build-times.md) | How is a release compiled, and which checks may run side by side? |
 | [other-launchers](other-launchers.md) | Which launcher has started a process, and when may it believe that it is alone? |
