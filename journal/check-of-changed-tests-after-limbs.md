@@ -1,6 +1,6 @@
 # The check of changed tests, after limbs, own writes, laps, spares and checkpoints
 
-Two things are weaker than before: one count of frames, on purpose, and the chaos test's cover of the tree's middle level. A model that wrote none of the changes read each one.
+Two things are weaker than before: one count of frames, on purpose, and the cover of faults in a tree of three levels. A model that wrote none of the changes read each one.
 Rows marked * were in no author's list.
 
 | change | why | verdict |
@@ -12,11 +12,13 @@ Rows marked * were in no author's list.
 | `settings.rs`*: credit is doubled at 512 peers, not 256 | a constant changed | the bound on memory is the same |
 | two tests in `gateways.rs`, loosened after they failed | new, and wrong | Fair: a pass can end within a lap, and the upper bound on memory stands. |
 | `counts.rs`: 4 more frames for each child beyond 8 | a flatter tree | Looser, as decided. It now bounds the children by the root of the hosts, and the mean's limit stands. |
-| `cuts.rs`*, unchanged: the victim was no longer its child's parent | up to 17 hosts now have one level | Weaker, and mended: it also runs on 18 hosts, and asserts the parent. |
-| chaos layouts of 10, 12 and 16 hosts*, unchanged | the same | **Weaker, and open:** only `40x1` still has a middle level. Add 18 hosts to the foundings, fresh cuts and lone retries. |
+| fault tests of 10 to 17 hosts*, unchanged | a tree of one level left them no middle host | Weaker, and mended: the tree is as it was up to 73 hosts, and `cuts.rs` asserts its victim's child on 18. |
+| fault tests of 80 to 200 hosts*, unchanged | two levels now, not three | The kill at 80 still strikes a middle host. **Open:** no simulated fault test that was found has three levels, which need 274 hosts. |
+| `at_scale.rs`: the planted lack of credit runs on 24 hosts, not 6 | the control no longer overflowed | stricter: the sound build keeps its bound on both |
+| `topology.rs`*: the table of depths | a flatter tree | as strict |
 | `vetoes.rs`: 16 draws, of which 4 must hear the veto | its staging was a coin toss | stricter: all 16 must be shut out |
 | a generator for each simulated call | inputs moved with timing | as strict |
-| `known_issue_` tests that became plain ones (that of a hung joiner*) | they pass | stricter |
+| `known_issue_` tests that became plain ones (that of a hung joiner*) | they pass | Stricter. That of a deep queue only compares two counts, and that of distant hosts passes by chance. |
 | `resuming.rs`: a barrier before a script's restart | wrong staging: the restart joined the old job, as it may | the same assertions |
 | the handshake's checksum | a new word | as strict |
 | *lost* and *unavailable* excused while a checkpoint was refetched; a nemesis that spared its last holder | they had failed | Weaker: they hid a real loss. Replacements now fetch first, and the excuses are gone. |

@@ -146,7 +146,12 @@ impl Accumulator {
     ///
     /// The caller must [`settle`](Self::settle) limbs that are full and a state that is zero, and at last [`mark_states`](Self::mark_states).
     pub(super) fn states(&mut self, scale: Scale) -> Option<&mut [u64]> {
-        with_table!(&mut self.table, table => table.states(scale))
+        if let AnyTable::Exact(sum) = &mut self.table
+            && !sum.takes_scale(scale)
+        {
+            return None;
+        }
+        Some(with_table!(&mut self.table, table => table.states()))
     }
 
     /// Makes room for more terms in a slot that has had some, and makes sure that it counts as touched.

@@ -2,7 +2,6 @@
 
 use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
-use super::sum::limbs::Scale;
 use super::table::{Dense, NoMemory, Table, table};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Write, Writes, slot_mask};
@@ -164,8 +163,8 @@ impl<F: Fold> Table for Folded<F> {
         Ok(())
     }
 
-    fn states(&mut self, _: Scale) -> Option<&mut [u64]> {
-        Some(&mut self.states)
+    fn states(&mut self) -> &mut [u64] {
+        &mut self.states
     }
 
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {

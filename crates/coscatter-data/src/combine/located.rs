@@ -8,7 +8,6 @@
 
 use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
-use super::sum::limbs::Scale;
 use super::table::{Dense, NoMemory, Table, table};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
@@ -139,8 +138,8 @@ impl Table for Winners {
         Ok(())
     }
 
-    fn states(&mut self, _: Scale) -> Option<&mut [u64]> {
-        Some(bytemuck::cast_slice_mut(&mut self.keys))
+    fn states(&mut self) -> &mut [u64] {
+        bytemuck::cast_slice_mut(&mut self.keys)
     }
 
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {

@@ -2,7 +2,6 @@
 
 use super::element::Element;
 use super::run::Run;
-use super::sum::limbs::Scale;
 use super::writes::Writes;
 use bytemuck::Pod;
 use coscatter_os::Allowance;
@@ -20,7 +19,7 @@ pub struct NoMemory(pub usize);
 /// What each operation provides. [`Accumulator`](super::Accumulator) documents the methods.
 pub(super) trait Table {
     fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory>;
-    fn states(&mut self, scale: Scale) -> Option<&mut [u64]>;
+    fn states(&mut self) -> &mut [u64];
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory>;
     fn mark_states(&mut self);
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool;

@@ -234,6 +234,11 @@ impl ExactSum {
         self.list.shrink_to(self.planes.slots() / SLOTS_A_LISTED_TERM);
         (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
     }
+
+    /// Whether its slots are limbs of that scale, which it takes if it has none yet.
+    pub(super) fn takes_scale(&mut self, scale: Scale) -> bool {
+        !self.planes.is_open() && *self.scale.get_or_insert(scale) == scale
+    }
 }
 
 fn reserve(list: &mut Vec<Listed>, more: usize) -> Result<(), NoMemory> {
@@ -259,11 +264,9 @@ impl Table for ExactSum {
         Ok(())
     }
 
-    fn states(&mut self, scale: Scale) -> Option<&mut [u64]> {
-        (!self.planes.is_open() && *self.scale.get_or_insert(scale) == scale).then(|| {
-            self.is_marked = false;
-            bytemuck::cast_slice_mut(self.planes.limbs())
-        })
+    fn states(&mut self) -> &mut [u64] {
+        self.is_marked = false;
+        bytemuck::cast_slice_mut(self.planes.limbs())
     }
 
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
