@@ -130,6 +130,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Copies from an earlier placement could keep a job on a tight quota from joining](bug-stray-copies-fill-a-disk.md) | fixed |
 | [The launcher restarted a superseded rank, which then fought its replacement](bug-superseded-rank-restarted.md) | fixed |
 | [The throttle panicked before any round trip had been measured](bug-throttle-overflow.md) | fixed |
+| [One damaged SYN could stop a job for good](bug-damaged-window-scale.md) | fixed |
 | [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
 | [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: no fix can lift the rest |
 | [A plugin's join hung in `dlopen`, and its close was not noted in `dlclose`](bug-plugins-and-the-loaders-lock.md) | fixed |

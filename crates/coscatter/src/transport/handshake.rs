@@ -154,6 +154,10 @@ impl Handshake {
         self.heard_bytes = 0;
         let (message, tag) = open(key, &self.last_tag, &self.heard)?;
         self.last_tag = tag;
+        // After a damaged SYN the two kernels can differ on the window's scale. Bytes would then trickle for good, and never stand still.
+        if matches!(message.word, Word::Link | Word::Challenge) && self.socket.has_tiny_window() {
+            return Err(io::Error::other("a new connection's window is under one segment").into());
+        }
         if expected.contains(&message.word) {
             Ok(Some(message))
         } else {

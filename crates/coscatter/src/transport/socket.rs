@@ -20,6 +20,8 @@ const BACKLOG: i32 = 1 << 16;
 pub(super) const USUAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a socket may hold unsent. The rest waits in its link's queue, where control overtakes it.
 const UNSENT_BYTES: libc::c_int = 256 << 10;
+/// TCP's default segment. Even the least receive buffer offers a new connection more.
+const LEAST_WINDOW_BYTES: u32 = 536;
 /// Since Linux 6.15. `libc` lacks the name.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// How often a dial that waits for an answer asks the other kernel whether it still knows the connection.
@@ -251,6 +253,16 @@ impl Socket {
         // SAFETY: the descriptor is open, and this request writes one `c_int`.
         unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
         bytes.try_into().unwrap_or(0)
+    }
+
+    /// Whether the other end seems to have room for less than a segment. False if the kernel does not say.
+    pub fn has_tiny_window(&self) -> bool {
+        // SAFETY: it holds only integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let (fd, mut size) = (self.0.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the pointer is to a live `tcp_info` of `size` bytes.
+        unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size) };
+        (1..LEAST_WINDOW_BYTES).contains(&info.tcpi_snd_wnd)
     }
 
     /// Has TCP hold its next acknowledgement back for our own answer. It forgets this whenever none comes.

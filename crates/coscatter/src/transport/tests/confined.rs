@@ -72,6 +72,33 @@ fn running_out_of_descriptors_neither_spins_nor_lasts() {
 }
 
 #[test]
+fn a_connection_whose_window_scale_was_damaged_is_given_up_at_once_and_the_next_works() {
+    let test = "a_connection_whose_window_scale_was_damaged";
+    // Like the chaos test, it needs root to overwrite packets.
+    let overwrite = "table t { chain c { @th,0,8 set 0; }; }";
+    let trial = Command::new("unshare").args(["--net", "nft", overwrite]).output().unwrap();
+    if !trial.status.success() {
+        return leave_out(test, String::from_utf8_lossy(&trial.stderr).trim());
+    } else if !confined("unshare --net", test) {
+        return;
+    }
+    shell("ip link set lo up mtu 1500");
+    // The option ends the header. The dialler misses it, or the acceptor reads a scale of 0.
+    for (flags, byte, value) in [("syn | ack", 37, 78), ("syn", 39, 0)] {
+        let rule = format!("tcp flags == {flags} @th,{},8 set {value}", byte * 8);
+        shell(&format!("nft 'table t {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}'"));
+        let mut peers = job(&["a", "b"]);
+        peers[0].send(1, frame(1, 0), ORDINARY);
+        run(&mut peers, |peers| !peers[0].losses.is_empty() || !peers[1].net.links.all_closed());
+        assert_eq!(peers[0].losses, [(1, false)], "{rule}");
+
+        shell("nft delete table t");
+        (0..2).for_each(|from| peers[from].send(1 - from as u32, frame(2, 1 << 20), ORDINARY));
+        run(&mut peers, |peers| peers.iter().all(|peer| peer.numbers() == [2]));
+    }
+}
+
+#[test]
 fn a_black_holed_link_is_lost_without_a_refusal_and_remade_when_the_cut_heals() {
     if !in_namespace("a_black_holed_link") {
         return;
