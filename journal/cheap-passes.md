@@ -14,7 +14,7 @@ All figures here are from a busy AMD EPYC of family 26 with AVX2, on which equal
 | non-temporal fetches and batches of 128, in one pass alone | 3.9; 2.7 in one sweep, and 3.4 to 3.7; 3.1 to 3.5 in another | kept |
 | fetching each entry's buffer line ahead, in one pass alone | 2.7; 2.7. With 992 partitions 3.4; 3.7 | no |
 | that, and the chains and lines of buffers about to fill | 30.3, 31.2, 30.4; 31.8, 30.0, 30.2 | no |
-| no write-combining: straight into the pages, fetching the next line | 40.0; 38.8 under a profiler. One pass alone: 3.1; 3.1, and 2.9; 4.5 with ordinary fetches | no |
+| no write-combining: straight into the pages, fetching the next line (dc1278b5) | 40.0; 38.8 under a profiler. One pass alone: 3.1; 3.1, and 2.9; 4.5 with ordinary fetches | no |
 | a 32-bit hash for the sample | 1.1% of a profile; 0.3% | no: other samples failed two tests of the plan |
 | **resuming a stalled pass in two or three long steps** | 32.0, 33.6; 25.7, 27.7. The source after its first pass: 19.1, 18.2; 13.0, 14.7 | kept with a shorter last step (see below), which this report has not timed |
 
