@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 const FEWEST_ENTRIES: u64 = 16 << 10;
 /// About what a host has in flight on a slow link. Its last entries leave that much sooner or later, as its window happens to open.
 const FLIGHT_ENTRIES: f64 = 75e3;
+/// Twice in a row, that explains no more than this part of a round.
+const MOST_FLIGHT_PART: f64 = 0.5;
 /// A shorter flow is a few time slices of the scheduler, and says more about luck than about a host.
 const SHORTEST_MEASURED_S: f64 = 0.05;
 /// A round with less than this part of the usual entries is another kind of round, with other stragglers.
@@ -133,13 +135,14 @@ impl Balancer {
             ))
         });
         let noise = quartile(twice.clone().map(|(_, delay, before)| (delay - before).abs()), 2);
-        let luck = noise.max(in_flight);
+        let luck = noise.max(in_flight.min(MOST_FLIGHT_PART));
         let early = quartile(self.delays.values().copied(), 1);
         let next = |(host, delay, before): (Host, f64, f64)| {
             let weight = self.weights.of(host);
             let unspared_delay = if weight < 1.0 { delay + (1.0 - weight) / GAIN } else { delay.min(before) };
-            let is_still_late = weight < 1.0 && delay > TOLERATED_DELAY;
-            let is_slow = is_still_late || (delay > early && unspared_delay > TOLERATED_DELAY + luck);
+            // A host that has shown itself slow needs less to stay so, or it would get all back as soon as it kept step.
+            let luck = if weight < 1.0 { luck / 2.0 } else { luck };
+            let is_slow = delay > early && unspared_delay > TOLERATED_DELAY + luck;
             // An error counts as far as the round before had it too: a hot spot moves on, and a slow host stays.
             // Only the way back to 1 needs no second witness.
             let (error, before) = (delay - TOLERATED_DELAY, before - TOLERATED_DELAY);
