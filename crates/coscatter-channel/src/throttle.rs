@@ -196,6 +196,11 @@ impl Channels {
         !self.throttle.turns.is_empty()
     }
 
+    /// Whether this host's own link holds it back, and not the window of some peer.
+    pub fn is_link_full(&self) -> bool {
+        self.is_sending() || (self.room_bytes() == 0 && self.throttle.waiting == 0)
+    }
+
     /// Sends bulk to another host when the windows allow, and gives its number among such messages.
     pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, eager: bool) -> Option<u32> {
         let peer = self.open(to)?;
