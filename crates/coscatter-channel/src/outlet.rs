@@ -15,6 +15,8 @@ const EMPTY_S: f64 = QUEUE_S * 0.3;
 const LEAD_S: f64 = 0.008;
 /// A queue that is too long or too short is put right over this time. Any less, and noise would move the rate.
 const STEERING_S: f64 = 0.4;
+/// A link that was slow and has no queue may have recovered, so it is offered this much more, as in BBR.
+const PROBING_GAIN: f64 = 1.25;
 /// The rate is measured over about so long, in steps that are too long for a shaper's burst to fill.
 const MEMORY_S: f64 = 0.5;
 const LEAST_STEP_S: f64 = 0.04;
@@ -192,7 +194,11 @@ impl Outlet {
             let kept = USUAL_S / (USUAL_S + took_s);
             self.usual = (self.usual.0 * kept + bytes, self.usual.1 * kept + took_s);
         }
-        let factor = (1.0 + (QUEUE_S - queued_s) / STEERING_S).max(0.5);
+        let factor = if queued_s <= EMPTY_S && self.is_starved() {
+            PROBING_GAIN
+        } else {
+            (1.0 + (QUEUE_S - queued_s) / STEERING_S).max(0.5)
+        };
         self.bytes_per_s = self.carried_per_s * factor + FAIR_BYTES_PER_S;
     }
 }
