@@ -56,6 +56,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
+| [gateways-and-laps](gateways-and-laps.md) | How does a long round on many hosts take few connections and messages, and why is there still credit? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [pass-checksum](pass-checksum.md) | How is an input that changes between passes caught, at a third of the cost? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
