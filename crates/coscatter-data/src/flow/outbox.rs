@@ -319,10 +319,12 @@ impl Outbox {
             if let Some((to, bytes)) = self.prompt.pop_front() {
                 return Some((to, Lane::Control, bytes));
             }
-            let Some(key) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front) else {
-                let (to, grant) = self.credit.answer()?;
+            // On a slow link a message may wait for long, and credit that waited with it would stop the other rank's link too.
+            let can_ride = self.link.is_fast && self.ready[..open_queues].iter().any(|it| !it.is_empty());
+            if !can_ride && let Some((to, grant)) = self.credit.answer() {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
-            };
+            }
+            let key = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
             if let Some(message) = self.take_first(key) {
                 return Some((key.0, Lane::Bulk, message));
             }
