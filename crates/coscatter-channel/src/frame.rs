@@ -1,13 +1,13 @@
 //! The unit that travels over a link: a fixed header and a payload, each with its own checksum.
 
-use super::window::Speed;
+use super::measures::Rate;
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_base::codec::checksum;
 use coscatter_base::{Incarnation, Malformed, Rank};
 use std::time::Duration;
 
 /// The size of every frame's header.
-pub const HEADER_BYTES: usize = 60;
+pub const HEADER_BYTES: usize = 64;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// With this, one byte holds an absence of up to a second.
 const ABSENCE_UNIT_MS: u64 = 4;
@@ -39,6 +39,11 @@ impl Frame {
         }
         let length = (&header[..]).get_u32_le() as usize;
         if length <= MAX_PAYLOAD_BYTES { Ok(length) } else { Err(Malformed("frame too long")) }
+    }
+
+    /// Whether it should share no packet with the frame before it, since the gap between the two is measured.
+    pub fn begins_a_packet(&self) -> bool {
+        self.header[7] & 4 != 0
     }
 
     /// The frame's size on a link.
@@ -104,8 +109,12 @@ pub(super) struct Header {
     pub eager: bool,
     /// The message goes on in the next frame of its lane.
     pub has_more: bool,
+    /// It left together with the frame before it in its lane, so the gap between the two shows the rate of their way.
+    pub is_second: bool,
+    /// That rate, if the last bulk that it acknowledges was such a frame.
+    pub pair: Rate,
     /// How much the sender's link has lately brought it, and whether it has ever looked fast for a moment.
-    pub speed: Speed,
+    pub inflow: [Rate; 3],
     pub is_brisk: bool,
     /// How long the frames that it acknowledges may have waited for the sender, and for relays, to run.
     pub absence: Duration,
@@ -125,19 +134,19 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        let bits = [self.is_brisk, self.eager, self.has_more].into_iter();
-        let flags = bits.fold(self.speed as u8, |flags, bit| flags << 1 | u8::from(bit));
+        let bits = [self.is_brisk, self.is_second, self.eager, self.has_more].into_iter();
+        let flags = bits.fold(0, |flags, bit| flags << 1 | u8::from(bit));
         let absence = u8::try_from(self.absence.as_millis() / u128::from(ABSENCE_UNIT_MS)).unwrap_or(u8::MAX);
         out.put_slice(&[self.kind as u8, self.hops, absence, flags]);
         for (rank, incarnation) in [self.from, self.to] {
             out.put_u32_le(rank.0);
             out.put_u64_le(incarnation.0);
         }
-        for field in
-            [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_ms, self.payload_sum]
-        {
+        for field in [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_ms] {
             out.put_u32_le(field);
         }
+        [self.pair].iter().chain(&self.inflow).for_each(|rate| out.put_u8(rate.0));
+        out.put_u32_le(self.payload_sum);
         let sum = checksum(&header[..HEADER_BYTES - 4]);
         header[HEADER_BYTES - 4..].copy_from_slice(&sum.to_le_bytes());
         Frame { header, payload }
@@ -154,14 +163,16 @@ impl Header {
             absence: Duration::from_millis(u64::from(frame.header[6]) * ABSENCE_UNIT_MS),
             has_more: frame.header[7] & 1 != 0,
             eager: frame.header[7] & 2 != 0,
-            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 3)).ok_or(Malformed("unknown speed"))?,
-            is_brisk: frame.header[7] & 4 != 0,
+            is_brisk: frame.header[7] & 8 != 0,
+            is_second: frame.begins_a_packet(),
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             way: Way::of(rest.get_u32_le()),
             number: rest.get_u32_le(),
             acks: [rest.get_u32_le(), rest.get_u32_le()],
             clock_ms: rest.get_u32_le(),
+            pair: Rate(rest.get_u8()),
+            inflow: [(); 3].map(|()| Rate(rest.get_u8())),
             payload_sum: rest.get_u32_le(),
         };
         let intact = length == frame.payload.len() && checksum(&frame.payload) == header.payload_sum;
@@ -180,8 +191,10 @@ fn frames_match_the_wires_digest() {
                 hops: 1,
                 eager: true,
                 has_more: true,
-                speed: Speed::Middling,
+                is_second: true,
                 is_brisk: true,
+                pair: Rate(13),
+                inflow: [14, 15, 16].map(Rate),
                 clock_ms: 12,
                 absence: Duration::from_millis(44),
                 from,

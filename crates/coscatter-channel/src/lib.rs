@@ -7,15 +7,13 @@
 
 mod backlog;
 mod buffers;
-mod distance;
 mod frame;
 mod hedge;
 mod mail;
+mod measures;
 mod outlet;
-mod pacer;
 mod peer;
 mod pools;
-mod read_window;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -30,16 +28,13 @@ pub use mail::{Mail, Topic};
 pub use peer::{Health, Lane};
 pub use silence::PING_WAIT;
 
-use backlog::Timing;
 use bytes::Bytes;
 use coscatter_base::codec::{checksum, decode};
 use coscatter_base::{Incarnation, Rank, Roster, Settings, Time};
 use coscatter_os::Region;
 use frame::{Header, Kind, Way};
-use pacer::Pacer;
 use peer::{Marks, Peer, Unacked};
 use pools::Pools;
-use read_window::ReadWindow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,9 +46,6 @@ pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");
 
 /// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
 const MAX_HOPS: u8 = 4;
-/// The most ranks that are sent their first bulk at a time. Each needs a new link. If all were dialled at
-/// once, every pair would dial each other, and the last would seem silent for our own backlog.
-const MAX_STRANGERS: usize = 16;
 /// How long a membership check may take to follow the first frame of a new incarnation.
 const JAM_TIMEOUTS: Duration = Duration::from_secs(2);
 
@@ -91,7 +83,7 @@ pub struct Channels {
     roster: Option<Arc<Roster>>,
     peers: BTreeMap<Rank, Peer>,
     /// Peers to be acknowledged as soon as the events in hand have been dealt with.
-    owed: BTreeSet<Rank>,
+    owed: Vec<Rank>,
     /// Peers that are silent or gone, as of the last look.
     suspects: BTreeSet<Rank>,
     /// Peers that have been sent bulk, and have not yet been heard from or suspected.
@@ -105,9 +97,7 @@ pub struct Channels {
     pools: Pools,
     /// Where long messages are built, and where the links put those that they receive.
     pub buffers: Buffers,
-    pacer: Pacer,
     throttle: Throttle,
-    read_window: ReadWindow,
     traffic: Traffic,
     out: VecDeque<Output>,
 }
@@ -122,7 +112,7 @@ impl Channels {
             timeouts: Timeouts::new(settings.timeout),
             roster: None,
             peers: BTreeMap::new(),
-            owed: BTreeSet::new(),
+            owed: Vec::new(),
             suspects: BTreeSet::new(),
             strangers: BTreeSet::new(),
             scouts: Vec::new(),
@@ -131,9 +121,7 @@ impl Channels {
             look_at: None,
             pools: Pools::default(),
             buffers: Buffers::new(&settings.job_config),
-            pacer: Pacer::new(settings.job_config.flight_bytes()),
-            throttle: Throttle::new(),
-            read_window: ReadWindow::default(),
+            throttle: Throttle::new(settings.job_config.flight_bytes()),
             traffic: Traffic::default(),
             out: VecDeque::new(),
         }
@@ -163,8 +151,7 @@ impl Channels {
         }
         let topology = roster.topology();
         let ranks_on_host = topology.members(topology.host(self.me.0)).len();
-        self.pacer.share_link(ranks_on_host);
-        self.throttle.share_link(ranks_on_host, topology.size(), self.pacer.window_bytes());
+        self.throttle.share_link(ranks_on_host, topology.size());
         self.timeouts.fit(topology.hosts());
         // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
@@ -178,11 +165,9 @@ impl Channels {
     }
 
     fn forget(&mut self, rank: Rank) {
-        if let Some(peer) = self.peers.remove(&rank) {
-            self.pacer.abandoned(peer.paced_bytes());
-            self.throttle.forget(rank, &peer.backlog);
+        if let Some(mut peer) = self.peers.remove(&rank) {
+            self.throttle.forget(rank, &mut peer);
         }
-        self.read_window.forget(rank);
         self.pools.channel_closed(rank);
         self.suspects.remove(&rank);
         self.strangers.remove(&rank);
@@ -216,32 +201,21 @@ impl Channels {
             self.flush(now, to);
         }
         if let Some(peer) = self.open(to) {
-            let (sum, timing) = (checksum(&payload), Timing::at(now));
-            let frame = Unacked { payload: payload.clone(), sum, paced: 0, has_more: false, timing };
-            let (number, way) = (peer.push(now, lane, frame), peer.way);
+            let frame = Unacked::of(now, payload.clone(), [false; 2]);
+            let (sum, number, way) = (frame.sum, peer.push(lane, frame), peer.way);
             self.emit(to, way, (lane.kind(), number, false), payload, sum);
             self.look_by(now + self.timeouts.probe);
             self.avoid_suspects(now, to);
         }
     }
 
-    /// Sends bulk to another rank when the link has room, perhaps after later messages.
+    /// Sends bulk to another rank in answer to a read. It takes none of the rounds' room, and need not wait for any.
     pub fn reply(&mut self, now: Time, to: Rank, payload: Bytes) {
         if self.is_far(to) {
-            self.read_window.push(to, payload)
+            self.hold(now, to, payload, true)
         } else {
             self.send(now, to, Lane::Bulk, payload)
         }
-    }
-
-    /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
-    pub fn room_bytes(&self) -> usize {
-        if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
-    }
-
-    /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
-    pub fn window_bytes(&self) -> usize {
-        self.pacer.window_bytes()
     }
 
     /// The bulk that is kept until ranks of this host acknowledge it.
@@ -249,16 +223,6 @@ impl Channels {
         let Some(topology) = self.roster.as_ref().map(|roster| roster.topology()) else { return 0 };
         let near = topology.members(topology.host(self.me.0)).iter().filter_map(|rank| self.peers.get(rank));
         near.map(|peer| peer.streams[Lane::Bulk as usize].unacked_bytes).sum()
-    }
-
-    /// A round's data begins to flow, of which this rank has about so many `bytes`.
-    pub fn begin_round(&mut self, now: Time, bytes: usize) {
-        self.pacer.round = (now, bytes);
-    }
-
-    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
-    pub fn is_fast(&self) -> Option<bool> {
-        self.pacer.is_fast()
     }
 
     /// Whether so much waits for `rank` that messages which will be repeated anyway should be skipped.
@@ -326,11 +290,7 @@ impl Channels {
         if is_far || peer.backlog.in_flight > 0 {
             self.throttle.acknowledged(now, peer, header);
         }
-        let freed = peer.acknowledge(now, header.way, header.acks, &mut self.timeouts);
-        if freed > 0 {
-            self.pacer.delivered(now, freed);
-            self.read_window.acknowledged(now, from, peer.backlog.arrived);
-        }
+        peer.acknowledge(now, header.way, header.acks, &mut self.timeouts);
         let mut message = None;
         match header.kind {
             Kind::Ack => {}
@@ -355,17 +315,18 @@ impl Channels {
                 let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
                 if lane == Lane::Bulk {
-                    message =
-                        message.and_then(|payload| peer.backlog.reassemble(now, payload, header.has_more));
+                    message = message
+                        .and_then(|payload| peer.backlog.reassemble(now, header, payload, &self.buffers));
                 }
-                let ack_at = *peer.ack_at.get_or_insert(now + self.timeouts.ack);
-                if lane == Lane::Bulk && self.is_far(from) {
-                    self.pacer.received(now, bytes);
+                let mut wait = self.timeouts.ack;
+                if lane == Lane::Bulk && is_far {
+                    wait = wait.max(self.timeouts.patience(header.eager, bytes));
                     self.throttle.received(now, bytes);
                 }
-                self.look_by(ack_at);
-                if header.eager {
-                    self.owed.insert(from);
+                peer.ack_at = Some(peer.ack_at.map_or(now + wait, |at| at.min(now + wait)));
+                self.look_by(now + wait);
+                if header.eager && self.owed.last() != Some(&from) {
+                    self.owed.push(from);
                 }
             }
         }
@@ -394,16 +355,19 @@ impl Channels {
         let (to, is_copy) = ((to, peer.incarnation), way != peer.way);
         let bulk = &peer.streams[Lane::Bulk as usize];
         let kept = bulk.unacked.get(number.wrapping_sub(bulk.acked) as usize);
-        let has_more = kind == Kind::Bulk && kept.is_some_and(|frame| frame.has_more);
-        let (absence, speed) = (self.throttle.absence.before(self.now), self.throttle.inflow.speed(self.now));
+        let kept = kept.filter(|_| kind == Kind::Bulk);
+        let (has_more, is_second) = kept.map_or((false, false), |frame| (frame.has_more, frame.is_second));
+        let absence = self.throttle.absence.before(self.now);
         let (from, hops, clock_ms) = (self.me, 0, self.now.as_millis() as u32);
         let header = Header {
             kind,
             hops,
             eager,
             has_more,
-            speed,
+            is_second,
             is_brisk: self.throttle.inflow.is_brisk,
+            pair: peer.backlog.pair,
+            inflow: self.throttle.inflow.rates,
             clock_ms,
             absence,
             from,
@@ -431,19 +395,15 @@ impl Channels {
     /// Sends the replies, acknowledgements and probes that are due.
     pub fn tick(&mut self, now: Time) {
         self.release(now);
-        while let Some((to, payload)) = self.read_window.pop(now) {
-            let bytes = HEADER_BYTES + payload.len();
-            if let Some(number) = self.hold(now, to, payload, true) {
-                self.read_window.sent(now, to, number, bytes);
-            }
-        }
-        for rank in std::mem::take(&mut self.owed) {
+        while let Some(rank) = self.owed.pop() {
             self.acknowledge(rank);
         }
         if self.look_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        for rank in self.peers.keys().copied().collect::<Vec<_>>() {
+        let mut next_rank = Rank(0);
+        while let Some((&rank, _)) = self.peers.range(next_rank..).find(|(_, peer)| peer.has_timers()) {
+            next_rank = Rank(rank.0 + 1);
             if self.peers[&rank].ack_at.is_some_and(|at| at <= now + self.timeouts.ack / 2) {
                 self.acknowledge(rank);
             }
@@ -505,7 +465,7 @@ impl Channels {
     /// When its next timer is due.
     pub fn wake_at(&self) -> Option<Time> {
         let owed = (!self.owed.is_empty()).then_some(Time::ZERO);
-        [owed, self.look_at, self.throttle.wake_at(), self.read_window.wake_at()].into_iter().flatten().min()
+        [owed, self.look_at, self.throttle.wake_at()].into_iter().flatten().min()
     }
 
     /// The next thing that the links must do.

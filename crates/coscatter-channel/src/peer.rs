@@ -54,10 +54,12 @@ pub(super) struct Marks {
 pub(super) struct Unacked {
     pub payload: Bytes,
     pub sum: u32,
-    /// The bytes for which the pacer has been charged.
+    /// The bytes for which the throttle has been charged.
     pub paced: usize,
     /// It is a fragment, and not the last of its message.
     pub has_more: bool,
+    /// It left together with the frame before it.
+    pub is_second: bool,
     pub timing: Timing,
 }
 
@@ -67,7 +69,7 @@ pub(super) struct Stream {
     pub acked: u32,
     pub unacked: VecDeque<Unacked>,
     pub unacked_bytes: usize,
-    /// When `unacked` last began or moved.
+    /// From when on an acknowledgement is owed: since the last, and since some frame has been due.
     pub moved_at: Time,
     /// How many of the first frames in `unacked` have also been sent by other ways.
     pub hedged: usize,
@@ -150,28 +152,41 @@ impl Peer {
         self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
     }
 
+    /// Whether anything of it can fall due.
+    pub fn has_timers(&self) -> bool {
+        self.ack_at.is_some() || self.quiet_since.is_some() || self.refused_since.is_some()
+    }
+
+    /// From when on a sign that our frames arrive is owed, if one has just come.
+    fn owes_from(&self, now: Time) -> Option<Time> {
+        let streams = self.streams.iter().filter(|stream| !stream.unacked.is_empty());
+        streams.map(|stream| stream.moved_at.max(now)).chain(self.shaken.then_some(now)).min()
+    }
+
+    fn expect_by(&mut self, at: Time) {
+        self.quiet_since = Some(self.quiet_since.map_or(at, |since| since.min(at)));
+    }
+
     /// Keeps a frame until it is acknowledged, and gives its number.
-    pub fn push(&mut self, now: Time, lane: Lane, frame: Unacked) -> u32 {
-        self.quiet_since.get_or_insert(now);
+    pub fn push(&mut self, lane: Lane, frame: Unacked) -> u32 {
+        let due = frame.timing.due;
+        self.expect_by(due);
         let stream = &mut self.streams[lane as usize];
         let number = stream.next_number();
-        if stream.unacked.is_empty() {
-            stream.moved_at = now;
-        }
+        stream.moved_at = if stream.unacked.is_empty() { due } else { stream.moved_at.min(due) };
         stream.unacked_bytes += frame.payload.len();
         stream.unacked.push_back(frame);
         number
     }
 
-    /// Takes in the acknowledgements of a frame that came by `way`, and gives the paced bytes that they free.
-    pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], timeouts: &mut Timeouts) -> usize {
-        let (mut freed, mut moved) = (0, false);
+    /// Takes in the acknowledgements of a frame that came by `way`.
+    pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], timeouts: &mut Timeouts) {
+        let mut moved = false;
         (self.refused_since, self.heard_at) = (None, now);
         for (stream, ack) in self.streams.iter_mut().zip(acks) {
             let count = ack.wrapping_sub(stream.acked) as usize;
             if (1..=stream.unacked.len()).contains(&count) {
                 for frame in stream.unacked.drain(..count) {
-                    freed += frame.paced;
                     stream.unacked_bytes -= frame.payload.len();
                 }
                 // A hedged frame may have arrived by any way, so it says nothing for the present one.
@@ -179,7 +194,9 @@ impl Peer {
                     self.seen_at = Some(now);
                 }
                 moved |= count > stream.hedged;
-                (stream.acked, stream.moved_at) = (ack, now);
+                let mut dues = stream.unacked.iter().map(|frame| frame.timing.due);
+                let due = dues.try_fold(Time::MAX, |first, due| (due > now).then(|| first.min(due)));
+                (stream.acked, stream.moved_at) = (ack, due.unwrap_or(now));
                 stream.hedged = stream.hedged.saturating_sub(count);
             }
         }
@@ -188,10 +205,9 @@ impl Peer {
             if way == self.way && !self.shaken {
                 timeouts.note_wait(now, self.quiet_for(now));
             }
-            self.quiet_since = Some(now);
+            self.quiet_since = self.owes_from(now);
         }
         self.quiet_since = self.quiet_since.filter(|_| self.is_waiting());
-        freed
     }
 
     /// Whether this is the next frame of its lane. Duplicates, and frames after a gap, are not.
@@ -204,7 +220,7 @@ impl Peer {
 
     /// A link on the way broke. If it was `refused`, it was the one to the peer itself.
     pub fn shake(&mut self, now: Time, refused: bool) {
-        self.quiet_since.get_or_insert(now);
+        self.expect_by(now);
         if !self.shaken || (refused && self.refused_since.is_none()) {
             self.probed_at = self.probed_at.filter(|&at| !refused && now < at + Duration::from_millis(20));
         }
@@ -314,7 +330,7 @@ impl Peer {
         };
         self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
         (self.shaken, self.relay_lost, self.probes, self.searches) = (false, false, 0, 0);
-        self.quiet_since = self.is_waiting().then_some(now);
+        self.quiet_since = self.owes_from(now);
         rewind
     }
 
@@ -379,11 +395,6 @@ impl Peer {
     /// Its host's link holds frames for so long, so its silence begins that much later.
     pub fn allow_for(&mut self, now: Time, wait: Duration) {
         self.seen_at = self.seen_at.max(self.quiet_since.map(|since| now.min(since + wait)));
-    }
-
-    pub fn paced_bytes(&self) -> usize {
-        let sent = self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced);
-        sent.sum::<usize>() + self.backlog.held_bytes()
     }
 }
 

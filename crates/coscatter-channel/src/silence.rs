@@ -95,14 +95,14 @@ impl Channels {
     /// which is later than promised (bug 43). Counting from when frames were sent would keep that promise, but fail living hosts.
     pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
         let from = header.from.0;
-        let (Some(roster), Some(peer)) = (&self.roster, self.peers.get(&from)) else { return };
+        let (Some(roster), Some(peer)) = (&self.roster, self.peers.get_mut(&from)) else { return };
         let acknowledged = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]).last());
-        let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.at).max();
+        let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.due).max();
         let mut wait = now.saturating_sub(sent_at.unwrap_or(now));
         // Only bulk counts, since that stops if its sender hears nothing. Probes would go on, and clocks drift.
+        let rise = peer.backlog.path.rise(now, header.clock_ms);
         if header.kind == Kind::Bulk {
-            let back_ms = (now.as_millis() as u32).wrapping_sub(header.clock_ms);
-            wait = wait.max(peer.backlog.path.rise(1, back_ms));
+            wait = wait.max(rise);
         }
         let was_absent = header.absence + self.throttle.absence.before(now) >= LONG_WAIT;
         if wait <= LONG_WAIT || was_absent || header.way != Way::Usual || !self.is_far(from) {

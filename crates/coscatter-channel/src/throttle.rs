@@ -1,82 +1,72 @@
-//! Keeps a slow link's queue short, so that votes, outcomes and signs of life do not wait behind bulk data.
+//! Keeps links full and their queues short, so that votes, outcomes and signs of life do not wait behind bulk data.
 //!
 //! A control frame overtakes bulk in this process, but not in a socket or a switch. So bulk waits here, until the [`Outlet`]
-//! has room on this host's link, and the peer's [`Window`] on that peer's. Peers share the outlet by fair queueing.
-//! Messages are cut into fragments, since a single one can take a slow link half a second.
+//! has room on this host's link, and the peer's [`Window`] on that peer's. Both follow one rule: hold back while frames wait
+//! for too long, but never to less than a fixed share of the link. Peers take turns at the outlet. A message that would take the
+//! link longer than its queue should is cut into fragments.
 //!
-//! On fast links both grow beyond the pacer's window, and nothing waits here.
+//! Only the few frames whose wait is to be measured are acknowledged at once.
 //!
-//! Invariant: the fragments of a message follow each other in their lane.
+//! Invariants: the fragments of a message follow each other in their lane, and a frame that fills a window asks for its acknowledgement.
 
 use super::Channels;
 use super::backlog::{Backlog, Timing};
-use super::distance::Discount;
 use super::frame::{HEADER_BYTES, Header, Kind};
-use super::outlet::{Outlet, Place};
+use super::measures::{Absence, Inflow, OVERLONG, Trip};
+use super::outlet::Outlet;
 use super::peer::{Lane, Peer, Unacked};
-use super::window::{AMPLE_QUEUE_TIME, Absence, LEAST_BYTES, Meter, QUEUE_TIME, Speed, Trip, Window};
+use super::window::LEAST_BYTES;
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
 use coscatter_base::{Rank, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// What all ranks together may send to one host before anything has been measured, but each a packet.
 const FIRST_BYTES: usize = 96 << 10;
-/// No fragment is cut shorter, unless the peer's window is.
 const PACKET_BYTES: usize = 1280;
+/// What each may send to a peer whose link looks fast.
+const BRISK_BYTES: usize = 64_000;
 /// Such a message stays whole until a queue has shown, so a job's first rounds cost no more frames than later ones.
 const SHORT_BYTES: usize = 8 << 10;
-/// A frame is to be acknowledged at once if this part of a window is in use.
-const FILLING: usize = 4;
-/// A peer lags if its acknowledgements take longer than this with no queue. Its window is then looked at so often.
-const LAG: Duration = Duration::from_millis(20);
+/// A message that is cut is copied anyway, so its fragments are short enough for news to pass between them.
+const MOST_FRAGMENT_BYTES: usize = 64 << 10;
+/// What a host keeps ready for its link, so that a rank that is late leaves no gap: so many bytes, and so long of its rate.
+const READY: (usize, f64) = (768 << 10, 0.03);
+/// The most ranks that are sent their first bulk at a time. Each may need a new link. If all were dialled at
+/// once, every pair would dial each other, and the last would seem silent for our own backlog.
+pub(super) const MAX_STRANGERS: usize = 16;
 /// With such queues, the news of a death sets off early.
 const QUEUED: Duration = Duration::from_millis(10);
-
-impl Peer {
-    /// How long its oldest bulk has been on its way, as far as its lag explains that.
-    fn excused(&self, now: Time) -> Duration {
-        let oldest = self.streams[Lane::Bulk as usize].unacked.front();
-        oldest.map_or(Duration::ZERO, |frame| now.saturating_sub(frame.timing.at).min(self.backlog.lag()))
-    }
-
-    /// How much of its window is in use. A peer that lags is sent another window in each queue time of its lag.
-    fn used_bytes(&self, now: Time) -> usize {
-        let windows = 1.0 + self.excused(now).div_duration_f64(QUEUE_TIME);
-        (self.backlog.in_flight as f64 / windows) as usize
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Throttle {
     outlet: Outlet,
-    /// The window that stands for none.
-    open_bytes: usize,
     first_peer_bytes: usize,
     ranks_on_host: usize,
-    /// The peers with held messages and room for them, the least served first, and the virtual time.
-    turns: BTreeSet<(u64, Rank)>,
-    served: u64,
+    /// The bulk of rounds and repairs that is held or not yet acknowledged, and its share of the budget.
+    kept_bytes: usize,
+    flight_bytes: usize,
+    /// The peers with held messages and room for them, and what is held for those.
+    turns: VecDeque<Rank>,
+    ready_bytes: usize,
     /// How many peers have held messages.
     waiting: usize,
-    /// Peers that lag and whose windows are full, or whose links are crowded, and when they may have room.
+    /// Peers whose links are crowded, and when they may be sent more.
     resting: BTreeSet<(Time, Rank)>,
-    /// When a peer that was running has last acknowledged bulk, and how long the last frame waited in queues.
-    prompt_at: Time,
-    last_queued: Duration,
-    /// The shortest round trip to any other host.
+    /// How long the last frame waited, and the shortest round trip to any other host.
+    last_wait: Duration,
     best_trip: Duration,
     pub absence: Absence,
-    pub inflow: Meter,
-    outflow: Meter,
+    pub inflow: Inflow,
 }
 
 impl Throttle {
-    pub fn new() -> Throttle {
+    pub fn new(flight_bytes: usize) -> Throttle {
         Throttle {
             outlet: Outlet::new(),
             ranks_on_host: 1,
+            flight_bytes,
             first_peer_bytes: PACKET_BYTES,
             best_trip: Duration::MAX,
             ..Throttle::default()
@@ -84,23 +74,15 @@ impl Throttle {
     }
 
     /// What has been measured outlasts a roster.
-    pub fn share_link(&mut self, ranks_on_host: usize, ranks: usize, open_bytes: usize) {
-        (self.ranks_on_host, self.open_bytes) = (ranks_on_host, open_bytes);
+    pub fn share_link(&mut self, ranks_on_host: usize, ranks: usize) {
+        self.ranks_on_host = ranks_on_host;
         self.first_peer_bytes = (FIRST_BYTES / ranks).max(PACKET_BYTES);
         self.outlet.share_link(ranks_on_host);
     }
 
-    fn is_open(&self) -> bool {
-        self.outlet.window_bytes >= self.open_bytes
-    }
-
-    fn fragment_bytes(&self) -> usize {
-        if self.is_open() { usize::MAX } else { (self.outlet.window_bytes / 2).max(PACKET_BYTES) }
-    }
-
     /// Bulk has come from another host.
     pub fn received(&mut self, now: Time, bytes: usize) {
-        self.inflow.add(now, bytes, self.ranks_on_host, self.absence.before(now));
+        self.inflow.add(now, HEADER_BYTES + bytes, self.ranks_on_host, self.absence.before(now));
         if self.inflow.is_brisk {
             self.outlet.skip_slow_start();
         }
@@ -108,87 +90,99 @@ impl Throttle {
 
     /// Whether news would now wait behind bulk for longer than it should.
     pub fn is_queued(&self) -> bool {
-        self.last_queued > QUEUED
-    }
-
-    fn has_room(&self) -> bool {
-        self.is_open() || self.outlet.has_room()
+        self.last_wait > QUEUED
     }
 
     /// When more can be released, if no frame comes before.
     pub fn wake_at(&self) -> Option<Time> {
-        let room_at = Some(if self.is_open() { Time::ZERO } else { self.outlet.room_at() });
-        let rested_at = self.resting.first().map(|&(at, _)| at);
-        room_at.filter(|_| !self.turns.is_empty()).into_iter().chain(rested_at).min()
+        let room_at = (!self.turns.is_empty()).then(|| self.outlet.room_at());
+        room_at.into_iter().chain(self.resting.first().map(|&(at, _)| at)).min()
     }
 
-    fn enlist(&mut self, rank: Rank, backlog: &mut Backlog) {
-        if !backlog.held.is_empty() && !std::mem::replace(&mut backlog.has_turn, true) {
-            self.turns.insert((backlog.served, rank));
+    fn enlist(&mut self, now: Time, rank: Rank, backlog: &mut Backlog) {
+        if backlog.held.is_empty() || backlog.has_turn || !backlog.has_room() {
+            return;
+        }
+        if now < backlog.window.rests_until {
+            self.resting.insert((backlog.window.rests_until, rank));
+        } else {
+            backlog.has_turn = true;
+            self.ready_bytes += backlog.held_bytes;
+            self.turns.push_back(rank);
+        }
+    }
+
+    fn end_turn(&mut self, backlog: &mut Backlog) {
+        if std::mem::take(&mut backlog.has_turn) {
+            self.ready_bytes -= backlog.held_bytes;
         }
     }
 
     /// Takes in the header of a frame, before `peer` drops what it acknowledges.
     pub fn acknowledged(&mut self, now: Time, peer: &mut Peer, header: &Header) {
         let [control, bulk] = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]));
-        let backlog = &mut peer.backlog;
-        let (lag, before) = (backlog.lag(), backlog.in_flight);
-        (backlog.absence, backlog.speed, backlog.is_brisk) = (header.absence, header.speed, header.is_brisk);
-        backlog.path.time(1, (now.as_millis() as u32).wrapping_sub(header.clock_ms));
-        let absence = header.absence + self.absence.before(now);
-        for frame in control.chain(bulk) {
-            let Timing { at: sent_at, place, in_flight, is_first } = frame.timing;
+        let (backlog, own_absence) = (&mut peer.backlog, self.absence.before(now));
+        let absence = header.absence + own_absence;
+        let mut frames = control.chain(bulk).peekable();
+        while let Some(frame) = frames.next() {
+            let Timing { at: sent_at, due, place, in_flight, is_eager, is_first, is_reply } = frame.timing;
             let took = now.saturating_sub(sent_at);
-            backlog.path.note(now, sent_at, in_flight.is_some() && place.is_alone());
-            let out_ms = header.clock_ms.wrapping_sub(sent_at.as_millis() as u32);
-            backlog.path.time(0, out_ms);
-            self.best_trip = self.best_trip.min(backlog.path.least_trip().unwrap_or(took));
-            let base = backlog.path.base().unwrap_or(self.best_trip);
-            let excess = took.saturating_sub(base);
-            let delay = backlog.path.delay(out_ms, base).min(excess);
+            let direct = backlog.path.trip(sent_at, header.clock_ms).min(took);
+            self.best_trip = self.best_trip.min(direct);
             if frame.paced > 0 {
-                self.outlet.arrived(now, place);
-                self.outflow.add(now, frame.paced, self.ranks_on_host, absence);
+                self.outlet.drain(now, own_absence);
+                self.outlet.arrived(place);
                 backlog.in_flight -= frame.paced;
-                backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
+                self.kept_bytes -= if is_reply { 0 } else { frame.payload.len() };
             }
-            if let Some(to_peer) = in_flight.filter(|_| !is_first || took <= QUEUE_TIME / 8) {
-                let trip = Trip { sent_at, excess, delay, absence, rise: backlog.path.rise(0, out_ms) };
-                backlog.judge(now, trip, to_peer, self.outlet.has_been_clear);
-                self.judge(now, header, trip, place, &mut backlog.discount);
+            let wait = direct.saturating_sub(self.best_trip + absence + due.saturating_sub(sent_at));
+            let is_measured = is_eager || (frame.paced > 0 && wait > OVERLONG);
+            if is_measured && (!is_first || took <= 2 * self.outlet.queue_time()) {
+                let pair = Some(header.pair).filter(|pair| pair.0 > 0 && frames.peek().is_none());
+                let trip = Trip { sent_at, took, best: self.best_trip, wait, pair };
+                backlog.window.judge(now, trip, in_flight, header.inflow, &self.outlet);
+                self.outlet.judge(now, header.from.0, place, trip);
+                self.last_wait = wait;
             }
         }
-        let is_widened = header.is_brisk && backlog.window.skip_slow_start();
-        if is_widened || backlog.in_flight < before || backlog.lag() > lag {
-            self.enlist(header.from.0, backlog);
+        if header.is_brisk {
+            backlog.window.open(BRISK_BYTES);
         }
+        self.enlist(now, header.from.0, backlog);
     }
 
-    fn judge(&mut self, now: Time, header: &Header, trip: Trip, place: Place, discount: &mut Discount) {
-        // An absence is only an upper bound, so one absent peer must not excuse a queue that the others show.
-        if header.absence <= LAG {
-            self.prompt_at = now;
-        } else if self.prompt_at > trip.sent_at {
-            return;
-        }
-        self.last_queued = trip.queued();
-        // Inflow counts too, or a host whose acknowledgements wait behind it would take its link for slow, and fall behind.
-        let is_ample = [&self.outflow, &self.inflow].iter().any(|it| it.speed(now) == Speed::Ample);
-        let queued = discount.deduct(now, trip.sent_at, trip.queued(), self.outlet.is_starved());
-        let queued = queued.saturating_sub(if is_ample { AMPLE_QUEUE_TIME } else { Duration::ZERO });
-        self.outlet.judge(now, header.from.0, place, trip.sent_at, queued);
-    }
-
-    pub fn forget(&mut self, rank: Rank, backlog: &Backlog) {
-        self.turns.remove(&(backlog.served, rank));
-        self.waiting -= usize::from(!backlog.held.is_empty());
+    pub fn forget(&mut self, rank: Rank, peer: &mut Peer) {
+        self.turns.retain(|&other| other != rank);
+        self.end_turn(&mut peer.backlog);
+        self.waiting -= usize::from(!peer.backlog.held.is_empty());
+        let sent = peer.streams[Lane::Bulk as usize].unacked.iter();
+        let sent = sent.filter(|frame| frame.paced > 0 && !frame.timing.is_reply);
+        self.kept_bytes -= peer.backlog.held_bytes + sent.map(|frame| frame.payload.len()).sum::<usize>();
     }
 }
 
 impl Channels {
-    /// Whether a long message that is sent now is likely to wait here.
-    pub fn is_throttled(&self) -> bool {
-        self.throttle.waiting > 0 || self.throttle.outlet.window_bytes < self.throttle.open_bytes / 8
+    /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
+    ///
+    /// What waits for a slow peer counts only against the budget.
+    pub fn room_bytes(&self) -> usize {
+        let Throttle { flight_bytes, kept_bytes, ready_bytes, .. } = self.throttle;
+        let room = (self.window_bytes() / 2)
+            .saturating_sub(ready_bytes)
+            .min(flight_bytes.saturating_sub(kept_bytes));
+        if self.strangers.len() < MAX_STRANGERS { room } else { 0 }
+    }
+
+    /// How much keeps this rank's part of the link busy.
+    pub fn window_bytes(&self) -> usize {
+        let throttle = &self.throttle;
+        let bytes = READY.0 / throttle.ranks_on_host + (throttle.outlet.bytes_per_s * READY.1) as usize;
+        bytes.min(throttle.flight_bytes)
+    }
+
+    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
+    pub fn is_fast(&self) -> Option<bool> {
+        self.throttle.outlet.is_fast()
     }
 
     /// Whether bulk that has been sent still waits for this host's own link.
@@ -196,43 +190,41 @@ impl Channels {
         !self.throttle.turns.is_empty()
     }
 
-    /// Whether this host's own link holds it back, and not the window of some peer.
-    pub fn is_link_full(&self) -> bool {
-        self.is_sending() || (self.room_bytes() == 0 && self.throttle.waiting == 0)
+    /// Whether a message from `rank` that had begun to arrive `by` then is still arriving.
+    pub fn is_still_receiving(&self, rank: Rank, by: Time) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.backlog.is_still_receiving(by))
     }
 
-    /// Sends bulk to another host when the windows allow, and gives its number among such messages.
-    pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, eager: bool) -> Option<u32> {
-        let peer = self.open(to)?;
-        let (number, is_stranger) = (peer.backlog.given, peer.came_from.is_none());
-        let is_filling = self.pacer.sent(now, HEADER_BYTES + payload.len());
-        let greets = is_stranger && self.strangers.insert(to);
-        let backlog = &mut self.peers.get_mut(&to)?.backlog;
-        if backlog.window.bytes == 0 {
-            backlog.window = Window::new(now, self.throttle.first_peer_bytes);
+    /// Sends bulk to another host when the windows allow.
+    pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, is_reply: bool) {
+        if self.open(to).is_some_and(|peer| peer.came_from.is_none()) {
+            self.strangers.insert(to);
         }
-        // A peer that had to wait for its window catches up, but not one that had nothing to be sent.
-        if backlog.held.is_empty() {
-            backlog.served = backlog.served.max(self.throttle.served);
-            self.throttle.waiting += 1;
-        }
-        backlog.given = number.wrapping_add(1);
-        backlog.held.push_back((payload, eager || is_filling || greets));
-        self.throttle.enlist(to, backlog);
+        let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
+        let (backlog, bytes) = (&mut peer.backlog, if is_reply { 0 } else { payload.len() });
+        backlog.window.open(throttle.first_peer_bytes);
+        throttle.waiting += usize::from(backlog.held.is_empty());
+        throttle.kept_bytes += bytes;
+        throttle.ready_bytes += if backlog.has_turn { bytes } else { 0 };
+        backlog.held_bytes += bytes;
+        backlog.held.push_back((payload, is_reply));
+        throttle.enlist(now, to, backlog);
         self.release(now);
-        Some(number)
     }
 
     /// Sends as much of what is held as the windows allow.
     pub(super) fn release(&mut self, now: Time) {
         let throttle = &mut self.throttle;
-        throttle.outlet.drain(now);
         while let Some(&(_, rank)) = throttle.resting.first().filter(|(at, _)| *at <= now) {
             throttle.resting.pop_first();
-            self.peers.entry(rank).and_modify(|peer| throttle.enlist(rank, &mut peer.backlog));
+            self.peers.entry(rank).and_modify(|peer| throttle.enlist(now, rank, &mut peer.backlog));
         }
-        while self.throttle.has_room()
-            && let Some((_, to)) = self.throttle.turns.pop_first()
+        if throttle.turns.is_empty() {
+            return;
+        }
+        throttle.outlet.drain(now, throttle.absence.before(now));
+        while self.throttle.outlet.has_room()
+            && let Some(to) = self.throttle.turns.pop_front()
         {
             self.take_turn(now, to);
         }
@@ -240,62 +232,71 @@ impl Channels {
 
     /// Sends all that is held for a rank of this host, as it is before there is a roster, so that other bulk can follow.
     pub(super) fn flush(&mut self, now: Time, to: Rank) {
-        while self.peers.get(&to).is_some_and(|peer| !peer.backlog.held.is_empty()) {
-            self.send_fragment(now, to);
+        while self.throttle.waiting > 0 && self.peers.get(&to).is_some_and(|it| !it.backlog.held.is_empty()) {
+            self.throttle.turns.retain(|&other| other != to);
+            self.take_turn(now, to);
         }
     }
 
+    /// Sends the next message for `to`, or a fragment of it.
     fn take_turn(&mut self, now: Time, to: Rank) {
-        let Some(peer) = self.peers.get_mut(&to) else { return };
-        peer.backlog.has_turn = false;
-        if now < peer.backlog.window.rests_until {
-            self.throttle.resting.insert((peer.backlog.window.rests_until, to));
-        } else if peer.used_bytes(now) < peer.backlog.window.bytes {
-            self.send_fragment(now, to);
-        } else if peer.excused(now) + LAG < peer.backlog.lag()
-            && !self.throttle.resting.iter().any(|&(_, rank)| rank == to)
-        {
-            self.throttle.resting.insert((now + LAG, to));
-        }
-    }
-
-    /// Whether a message from `rank` that had begun to arrive `by` then is still arriving.
-    pub fn is_still_receiving(&self, rank: Rank, by: Time) -> bool {
-        self.peers
-            .get(&rank)
-            .is_some_and(|it| !it.backlog.partial.is_empty() && it.backlog.partial_since <= by)
-    }
-
-    fn send_fragment(&mut self, now: Time, to: Rank) {
         let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
         let backlog = &mut peer.backlog;
-        let Some((mut payload, eager)) = backlog.held.pop_front() else { return };
-        let has_queued = throttle.outlet.has_queued || backlog.window.has_narrowed;
-        let is_short = !has_queued && !backlog.is_cut && payload.len() <= SHORT_BYTES;
-        let window = backlog.window.bytes;
-        let most = throttle.fragment_bytes().min((window / 2).max(window.clamp(LEAST_BYTES, PACKET_BYTES)));
-        let has_more = !is_short && payload.len() > most;
-        backlog.is_cut = has_more;
-        throttle.waiting -= usize::from(!has_more && backlog.held.is_empty());
+        throttle.end_turn(backlog);
+        let Some((mut payload, is_reply)) = backlog.held.pop_front() else { return };
+        let (window, outlet) = (&backlog.window, &mut throttle.outlet);
+        let is_late = window.wants_pair() || outlet.wants_pair(now);
+        let has_queued = outlet.has_queued || window.has_narrowed;
+        let short = if has_queued || backlog.is_cut { LEAST_BYTES } else { SHORT_BYTES };
+        let half = (window.bytes / 2).max(window.bytes.clamp(LEAST_BYTES, PACKET_BYTES));
+        let whole = outlet.frame_bytes().min(half.max(window.bytes.saturating_sub(backlog.in_flight)));
+        let whole = if backlog.is_cut { whole.min(MOST_FRAGMENT_BYTES) } else { whole };
+        let has_more = payload.len() > whole.max(short);
         if has_more {
-            backlog.held.push_front((payload.split_off(most), eager));
-            self.pacer.sent(now, HEADER_BYTES);
+            let fragments = payload.len().div_ceil(whole.min(half).min(MOST_FRAGMENT_BYTES));
+            backlog.held.push_front((payload.split_off(payload.len().div_ceil(fragments)), is_reply));
         }
-        let (paced, sum) = (HEADER_BYTES + payload.len(), checksum(&payload));
-        throttle.served = throttle.served.max(backlog.served);
-        backlog.served += paced as u64;
-        backlog.in_flight += paced;
-        let place = throttle.outlet.send(now, paced);
-        throttle.enlist(to, backlog);
-        let in_flight = peer.used_bytes(now);
-        let is_filling = place.queued_bytes > throttle.outlet.window_bytes.min(throttle.open_bytes) / FILLING
-            || in_flight > window / FILLING;
-        let (in_flight, is_first) = (is_filling.then_some(in_flight), peer.came_from.is_none());
-        let timing = Timing { at: now, place, in_flight, is_first };
-        let frame = Unacked { payload: payload.clone(), sum, paced, has_more, timing };
-        let (number, way) = (peer.push(now, Lane::Bulk, frame), peer.way);
-        self.emit(to, way, (Kind::Bulk, number, eager || is_filling), payload, sum);
-        self.look_by(now + self.timeouts.probe);
+        backlog.is_cut = has_more;
+        backlog.held_bytes -= if is_reply { 0 } else { payload.len() };
+        throttle.waiting -= usize::from(backlog.held.is_empty());
+        let is_pair = is_late && payload.len() >= LEAST_BYTES / 2;
+        if is_pair {
+            let first = payload.split_to(payload.len() / 2);
+            self.send_fragment(now, to, Unacked::of(now, first, [true, false]), is_reply, false);
+        }
+        self.send_fragment(now, to, Unacked::of(now, payload, [has_more, is_pair]), is_reply, true);
         self.avoid_suspects(now, to);
+    }
+
+    fn send_fragment(&mut self, now: Time, to: Rank, mut frame: Unacked, is_reply: bool, ends_turn: bool) {
+        let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
+        let (backlog, is_first) = (&mut peer.backlog, peer.came_from.is_none());
+        frame.paced = HEADER_BYTES + frame.payload.len();
+        backlog.in_flight += frame.paced;
+        let is_filling =
+            backlog.in_flight >= backlog.window.bytes / if backlog.held.is_empty() { 1 } else { 3 };
+        // On a link that is never full, the budget is the only window, and must turn over quickly.
+        let eighths = if throttle.outlet.has_queued { 5 } else { 1 };
+        let is_short_of_room =
+            throttle.kept_bytes - throttle.ready_bytes > throttle.flight_bytes / 8 * eighths;
+        let mut is_eager = is_first || frame.is_second || is_filling || is_short_of_room || is_reply;
+        let place = throttle.outlet.send(now, frame.paced, &mut is_eager);
+        is_eager &= ends_turn;
+        let due = now + self.timeouts.patience(is_eager, frame.payload.len());
+        let in_flight = backlog.in_flight;
+        frame.timing = Timing { at: now, due, place, in_flight, is_eager, is_first, is_reply };
+        if ends_turn {
+            throttle.enlist(now, to, backlog);
+        }
+        let (payload, sum) = (frame.payload.clone(), frame.sum);
+        let (number, way) = (peer.push(Lane::Bulk, frame), peer.way);
+        self.emit(to, way, (Kind::Bulk, number, is_eager), payload, sum);
+        self.look_by(due + self.timeouts.probe);
+    }
+}
+
+impl Unacked {
+    pub fn of(now: Time, payload: Bytes, [has_more, is_second]: [bool; 2]) -> Unacked {
+        Unacked { sum: checksum(&payload), payload, paced: 0, has_more, is_second, timing: Timing::at(now) }
     }
 }

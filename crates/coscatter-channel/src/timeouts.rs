@@ -13,10 +13,15 @@ const PROMPT_HOSTS: f64 = 48.0;
 /// A full queue drops a packet several times in a row, and TCP doubles its pause each time: five losses take so many round trips.
 const BACKOFF_TRIPS: u32 = 32;
 
+/// An acknowledgement of its own would add a third to the packets of so long a frame.
+const LONG_BYTES: usize = 16 << 10;
+
 /// How long a channel waits for each thing. A short timeout shortens the others with it.
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
     pub ack: Duration,
+    /// For the acknowledgement of a long frame, which should go with the next data the other way.
+    patience: Duration,
     pub probe: Duration,
     /// Before the first probe of a stream that has only stalled.
     pub stall: Duration,
@@ -33,6 +38,7 @@ impl Timeouts {
         let probe = Duration::from_millis(300).min(timeout / 8);
         Timeouts {
             ack: Duration::from_millis(50).min(timeout / 40),
+            patience: Duration::from_secs(1).min(timeout / 10),
             probe,
             stall: probe,
             detour: Duration::from_millis(1500).min(timeout / 4),
@@ -48,6 +54,11 @@ impl Timeouts {
     /// Every host probes a rank that is slow, and on a large job that would be much of what its link takes.
     pub fn fit(&mut self, hosts: usize) {
         self.stall = self.probe.mul_f64(hosts as f64 / PROMPT_HOSTS).clamp(self.probe, self.detour);
+    }
+
+    /// For how long another host owes no acknowledgement of a bulk frame with so many `bytes`.
+    pub fn patience(&self, is_eager: bool, bytes: usize) -> Duration {
+        if is_eager || bytes < LONG_BYTES { Duration::ZERO } else { self.patience }
     }
 
     fn period(&self, now: Time) -> u128 {

@@ -8,6 +8,7 @@ use super::*;
 use coscatter_base::{Durability, HostName, JobConfig, MemberInfo, Policy};
 use proptest::prelude::*;
 use std::time::Duration;
+use throttle::MAX_STRANGERS;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -328,8 +329,10 @@ fn any_frame() -> impl Strategy<Value = Frame> {
             hops,
             eager: hops % 2 == 0,
             has_more: hops % 3 == 0,
-            speed: window::Speed::ALL[usize::from(hops) / 5 % 3],
-            is_brisk: hops % 7 == 0,
+            pair: measures::Rate(hops),
+            inflow: [hops / 2, !hops, 0].map(measures::Rate),
+            is_brisk: hops % 5 == 0,
+            is_second: hops % 7 == 0,
             clock_ms: !number,
             absence: Duration::from_millis(4 * u64::from(hops)),
             from,
@@ -377,9 +380,13 @@ fn replies_go_a_few_at_a_time_and_pass_a_reader_that_is_dead() {
         let to = if byte < 2 { 1 } else { 2 };
         ranks.channels[0].reply(Time::ZERO, Rank(to), vec![byte; 10_000].into());
     }
-    ranks.run(Duration::from_millis(200), |(_, to), _| usize::from(to != 1));
-    assert!(ranks.channels[0].traffic().sent_bytes < 30_000);
-    ranks.run(Duration::from_millis(300), |(_, to), _| usize::from(to != 1));
+    let mut unacknowledged = [0; 3];
+    ranks.run(Duration::from_millis(5), |(_, to), frame| {
+        unacknowledged[to as usize] += frame.bytes();
+        usize::from(to != 1)
+    });
+    assert!(unacknowledged.iter().all(|&bytes| bytes < 30_000), "{unacknowledged:?}");
+    ranks.run(Duration::from_millis(195), |(_, to), _| usize::from(to != 1));
     assert_eq!(ranks.got[2], (2..40).collect::<Vec<u8>>());
 }
 

@@ -12,9 +12,7 @@ fn the_late_echo_of_a_search_in_one_stall_does_not_shorten_the_wait_in_the_next(
     let detour = Way::Detour(Rank(2));
     timeouts.note_wait(ms(1000), ms(1000));
     let earlier = peer.marks(ms(950));
-    let frame =
-        Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing: Timing::at(ms(1000)) };
-    peer.push(ms(1000), Lane::Control, frame);
+    peer.push(Lane::Control, Unacked::of(ms(1000), Bytes::new(), [false; 2]));
     peer.echoed(ms(1001), detour, &earlier, &timeouts);
     let ways = [2500, 4100, 5600].map(|at| {
         let marks = peer.marks(ms(at));
@@ -30,9 +28,7 @@ fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_shorten_the_wait_in_t
     let detour = Way::Detour(Rank(2));
     timeouts.note_wait(ms(1000), ms(1000));
     for _ in 0..2 {
-        let timing = Timing::at(ms(1000));
-        let frame = Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing };
-        peer.push(ms(1000), Lane::Control, frame);
+        peer.push(Lane::Control, Unacked::of(ms(1000), Bytes::new(), [false; 2]));
     }
     let marks = peer.marks(ms(2500));
     peer.echoed(ms(2600), detour, &marks, &timeouts);

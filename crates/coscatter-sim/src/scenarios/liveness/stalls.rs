@@ -193,10 +193,9 @@ fn known_issue_a_round_with_a_timeout_of_3_s_fails_if_a_link_slows_from_100_to_1
     trial.commit(round).unwrap();
 }
 
-/// Other programs' TCP fills the queue to host 1 and backs off, again and again, and a window that follows the delay yields to it.
+/// Other programs' TCP fills the queue to host 1 and backs off, again and again.
 #[test]
-#[should_panic(expected = "the job is starved")]
-fn known_issue_other_traffic_that_keeps_a_deep_queue_starves_a_job() {
+fn other_traffic_that_keeps_a_deep_queue_does_not_starve_a_job() {
     let rounds_in_150_s = |delay_ms: fn(u64) -> u64| {
         let mut trial =
             Trial::start(Scenario { timeout: ms(10_000), ..four_hosts(60_000, 2_500_000) }).unwrap();
