@@ -94,6 +94,8 @@ pub struct Channels {
     /// The first and the last time that a frame was dropped for an incarnation that is on no roster.
     jam: Option<[Time; 2]>,
     look_at: Option<Time>,
+    /// When its watchers were last told that a frame trickles in.
+    trickled_at: Time,
     pools: Pools,
     /// Where long messages are built, and where the links put those that they receive.
     pub buffers: Buffers,
@@ -119,6 +121,7 @@ impl Channels {
             lead: None,
             jam: None,
             look_at: None,
+            trickled_at: Time::ZERO,
             pools: Pools::default(),
             buffers: Buffers::new(&settings.job_config),
             throttle: Throttle::new(settings.job_config.flight_bytes()),

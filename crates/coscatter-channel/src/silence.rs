@@ -2,7 +2,9 @@
 
 use super::Channels;
 use super::frame::{Header, Kind, Way};
-use super::peer::{Health, Peer};
+use super::peer::{Health, Lane, Peer};
+use bytes::Bytes;
+use coscatter_base::codec::checksum;
 use coscatter_base::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +13,12 @@ use std::time::Duration;
 pub const PING_WAIT: Duration = Duration::from_millis(600);
 /// A frame that takes longer has met a queue that the throttle did not foresee. A header can't tell of a much longer absence.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+/// The number of an acknowledgement whose sender is busy with a frame that trickles in. It goes to at most so many of
+/// those who have sent it control, as the voters and its neighbours in the tree have.
+const STILL_READING: u32 = 1;
+const MOST_TOLD: usize = 24;
+/// By so many timeouts at most can such a frame put off a verdict.
+const TRICKLE_TIMEOUTS: u32 = 3;
 
 impl Channels {
     /// Whether `rank` answers.
@@ -95,7 +103,10 @@ impl Channels {
     /// which is later than promised (bug 43). Counting from when frames were sent would keep that promise, but fail living hosts.
     pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
         let from = header.from.0;
-        let (Some(roster), Some(peer)) = (&self.roster, self.peers.get_mut(&from)) else { return };
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        if header.kind == Kind::Ack && header.number == STILL_READING && !self.suspects.contains(&from) {
+            peer.allow_for(now, TRICKLE_TIMEOUTS * self.timeouts.silence);
+        }
         let acknowledged = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]).last());
         let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.due).max();
         let mut wait = now.saturating_sub(sent_at.unwrap_or(now));
@@ -108,7 +119,28 @@ impl Channels {
         if wait <= LONG_WAIT || was_absent || header.way != Way::Usual || !self.is_far(from) {
             return;
         }
-        let topology = roster.topology();
+        self.allow_host(now, from, wait);
+    }
+
+    /// A frame from `neighbour` has been coming for over a second, and still is. So its link has slowed, or ours has.
+    ///
+    /// Its host was there to send that. And if the queue is ours, we can acknowledge nothing, so we tell those who may be waiting.
+    pub fn trickle(&mut self, now: Time, neighbour: Rank) {
+        if neighbour.0 >= self.size || !self.is_far(neighbour) {
+            return;
+        }
+        self.allow_host(now, neighbour, TRICKLE_TIMEOUTS * self.timeouts.silence);
+        let is_due = now >= self.trickled_at + LONG_WAIT;
+        self.trickled_at = if is_due { now } else { self.trickled_at };
+        let watchers =
+            self.peers.iter().filter(|(_, it)| is_due && it.streams[Lane::Control as usize].expected > 0);
+        for rank in Vec::from_iter(watchers.map(|(&rank, _)| rank).take(MOST_TOLD).chain([neighbour])) {
+            self.emit(rank, Way::Usual, (Kind::Ack, STILL_READING, false), Bytes::new(), checksum(&[]));
+        }
+    }
+
+    fn allow_host(&mut self, now: Time, from: Rank, wait: Duration) {
+        let Some(topology) = self.roster.as_ref().map(|roster| roster.topology()) else { return };
         for rank in topology.members(topology.host(from)).iter().filter(|rank| !self.suspects.contains(rank))
         {
             self.peers.entry(*rank).and_modify(|peer| peer.allow_for(now, wait));

@@ -70,3 +70,18 @@ fn a_reply_does_not_crawl_behind_the_nudges_of_a_reader_whose_relay_is_gone() {
     ranks.run(ms(400), |(_, to), _| usize::from(to != 2));
     assert_eq!(ranks.got[3], [7]);
 }
+
+#[test]
+fn neither_end_is_suspected_while_a_frame_trickles_in_but_both_are_a_timeout_after_it_stops() {
+    let mut ranks = Ranks::on(&[0, 1]);
+    ranks.send(0, 1, 0..1);
+    ranks.send(1, 0, 0..1);
+    let suspects = |ranks: &Ranks| Vec::from_iter(ranks.channels.iter().map(|it| it.suspects().len()));
+    for _ in 0..25 {
+        ranks.run(ms(1000), |_, frame| usize::from(frame.header[4] == Kind::Ack as u8));
+        ranks.channels[1].trickle(ranks.now, Rank(0));
+        assert_eq!(suspects(&ranks), [0, 0]);
+    }
+    ranks.run(TIMEOUT + ms(1000), |_, _| 0);
+    assert_eq!(suspects(&ranks), [1, 1]);
+}

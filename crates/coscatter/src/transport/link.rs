@@ -46,6 +46,11 @@ struct Open {
     welcomed: Option<Instant>,
     /// A write has failed. The peer's last frames are still read before the link counts as lost.
     broken: bool,
+    /// The audits since the frame that is being read began, and whether more of it has come since the last.
+    frame_audits: u32,
+    has_read: bool,
+    /// The core is to be told of that.
+    trickles: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,7 +132,9 @@ impl Link {
         let is_quiet = match &self.state {
             State::Closed => !self.is_wanted,
             State::Dialling(_) => false,
-            State::Open(open) => !open.broken && open.pool.is_none() && open.transport.is_at_rest(),
+            State::Open(open) => {
+                !open.broken && !open.trickles && open.pool.is_none() && open.transport.is_at_rest()
+            }
         };
         is_quiet && self.queue.is_empty() && self.loss.is_none()
     }
@@ -373,7 +380,17 @@ impl Link {
         let (descriptor, interest) = transport.signal();
         context.watch(descriptor, self.source, interest)?;
         let (reader, since) = (Box::new(Reader::new()), context.now);
-        self.state = State::Open(Open { transport, reader, pool, since, welcomed, broken: false });
+        self.state = State::Open(Open {
+            transport,
+            reader,
+            pool,
+            since,
+            welcomed,
+            broken: false,
+            frame_audits: 0,
+            has_read: false,
+            trickles: false,
+        });
         (self.crossed, self.is_wanted) = (None, false);
         Ok(())
     }
@@ -382,6 +399,20 @@ impl Link {
         match &mut self.state {
             State::Open(open) => open.transport.notify(event),
             _ => self.advance_dial(context),
+        }
+    }
+
+    /// Called at each audit: whether one frame has been coming for over a second, and still is.
+    pub fn trickles(&mut self) -> bool {
+        let State::Open(open) = &mut self.state else { return false };
+        open.frame_audits = if open.reader.is_amid_frame() { open.frame_audits.saturating_add(1) } else { 0 };
+        open.trickles = std::mem::take(&mut open.has_read) && open.frame_audits > 2;
+        open.trickles
+    }
+
+    pub fn set_limits(&self, limits: Limits) {
+        if let State::Open(open) = &self.state {
+            open.transport.set_limits(limits);
         }
     }
 
@@ -425,16 +456,20 @@ impl Link {
         }
         let State::Open(open) = &mut self.state else { return 0 };
         deliver.extend(open.pool.take().map(|pool| Event::Pool(peer, pool)));
+        deliver.extend(std::mem::take(&mut open.trickles).then_some(Event::Trickle(peer)));
         let mut moved = 0;
         let error = loop {
             if moved >= SHARE_BYTES || !(open.broken || open.transport.readable()) {
                 return moved;
             }
-            let mut emit = |frame| deliver.push(Event::Frame(peer, frame));
+            let mut emit = |frame| {
+                open.frame_audits = 0;
+                deliver.push(Event::Frame(peer, frame));
+            };
             match open.reader.read(&mut *open.transport, scratch, node.buffers(), &mut emit) {
                 Ok(0) if open.broken => break ErrorKind::BrokenPipe.into(),
                 Ok(0) => return moved,
-                Ok(count) => moved += count,
+                Ok(count) => (moved, open.has_read) = (moved + count, true),
                 Err(error) => break error,
             }
         };

@@ -38,6 +38,8 @@ pub(super) struct Links {
     expendable_bound: usize,
     next_audit: Instant,
     limits: Limits,
+    /// Until when some link is taken to have a long queue, which may be this host's.
+    queued_until: Option<Instant>,
     /// Proven ranks of this host whose welcome waits until descriptors may be passed, oldest first, and when that is.
     unwelcomed: Vec<Neighbour>,
     welcomes_at: Instant,
@@ -65,6 +67,7 @@ impl Links {
             expendable_bound: 0,
             next_audit: Instant::now(),
             limits: Limits::of(timeout),
+            queued_until: None,
             unwelcomed: Vec::new(),
             welcomes_at: Instant::now(),
             rails: None,
@@ -248,8 +251,19 @@ impl Links {
             return;
         }
         self.next_audit = now + BETWEEN_AUDITS;
+        let has_ended = self.queued_until.take_if(|until| *until <= now).is_some();
         for number in 0..self.all.len() {
-            if self.all[number].audit(now, self.limits) {
+            if self.all[number].trickles() {
+                self.queued_until = Some(now + 4 * self.limits.unacknowledged);
+                self.stir(number);
+            }
+        }
+        let limits = if self.queued_until.is_some() { self.limits.behind_queue() } else { self.limits };
+        for number in 0..self.all.len() {
+            if has_ended || self.queued_until.is_some() {
+                self.all[number].set_limits(limits);
+            }
+            if self.all[number].audit(now, limits) {
                 self.stir(number);
             }
         }

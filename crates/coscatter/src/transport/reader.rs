@@ -27,6 +27,10 @@ impl Reader {
         Reader { header: [0; HEADER_BYTES], header_bytes: 0, payload: Payload::default(), length: 0 }
     }
 
+    pub fn is_amid_frame(&self) -> bool {
+        self.header_bytes > 0
+    }
+
     /// Makes one read, and passes on the frames that it completes. Gives the number of bytes read.
     pub fn read(
         &mut self,

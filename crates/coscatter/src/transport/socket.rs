@@ -48,6 +48,11 @@ impl Limits {
         let timeout = timeout.clamp(USUAL_TIMEOUT, 120 * USUAL_TIMEOUT);
         Limits { pause: timeout / 10, connect: timeout / 5, unacknowledged: timeout / 2 }
     }
+
+    /// Behind a long queue, a connection that is given up can't be made again, and all that it holds is sent twice.
+    pub fn behind_queue(self) -> Limits {
+        Limits { unacknowledged: 12 * self.unacknowledged, ..self }
+    }
 }
 
 /// A stream socket, TCP or local.

@@ -6,6 +6,7 @@ mod tcp;
 pub(super) use shm::Rings;
 pub(super) use tcp::Stream;
 
+use super::socket::Limits;
 use coscatter_channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
@@ -45,6 +46,9 @@ pub(super) trait Transport: Send {
 
     /// Starts to fetch what the next write or read will touch, so that the cache misses of many links overlap.
     fn prefetch(&self, _for_write: bool) {}
+
+    /// Changes how long it waits for the other end.
+    fn set_limits(&self, _limits: Limits) {}
 
     /// Called at each audit, about twice a second.
     fn tend(&mut self) {}

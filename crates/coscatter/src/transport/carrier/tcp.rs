@@ -1,7 +1,7 @@
 //! A link over a plain socket: TCP, between hosts.
 
 use super::Transport;
-use crate::transport::socket::{Socket, if_ready};
+use crate::transport::socket::{Limits, Socket, if_ready};
 use coscatter_channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
@@ -109,6 +109,10 @@ impl Transport for Stream {
             self.waiting_since = None;
         }
         arrived != self.written && now >= *self.waiting_since.get_or_insert(now) + limit
+    }
+
+    fn set_limits(&self, limits: Limits) {
+        self.socket.set_limits(limits);
     }
 
     fn finish(&mut self) {
