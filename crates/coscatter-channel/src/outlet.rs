@@ -2,7 +2,7 @@
 //!
 //! A window can't do that: it needs many acknowledgements, and the link would idle while they wait in the queues of others.
 //! So a token bucket models the queue. It drains at the measured rate, and faster if acknowledgements show that the queue has.
-//! The rate is steered so that the quickest frame of each round trip waits for [`queue_time`].
+//! The rate is steered so that the quickest frame of each round trip waits for [`Outlet::queue_time`].
 
 use super::measures::{Capacity, OVERLONG, Trip};
 use coscatter_base::{Rank, Time};
@@ -10,10 +10,12 @@ use std::time::Duration;
 
 /// No wait makes a job take less than this part of a link. The queue is then another program's, or it is distance.
 pub(super) const SHARE: f64 = 0.6;
-/// News of a death has under half a second for about ten hops, and each passes two links. Below this rate, single packets take
-/// much of that time. Above it a queue may be longer, and so hold frames that are worth their system calls.
-const SLOW_BYTES_PER_S: f64 = 1.5e6;
+/// News of a death has under half a second for about ten hops, and each passes two links. From this rate on, a queue
+/// may be long enough for whole messages. On a slower link those would crowd at the receivers, and leave too few waits to steer by.
+const AMPLE_BYTES_PER_S: f64 = 6e6;
 const QUEUE_S: [f64; 2] = [0.010, 0.025];
+/// Below this rate, news loses much of its time to single packets.
+pub(super) const MIDDLING_BYTES_PER_S: f64 = 1.5e6;
 /// With a wait under this, the link counts as having had room.
 const EMPTY_S: f64 = 0.003;
 /// The part of the queue time by which a rank may be ahead of the rate once a queue has shown, so that a late timer leaves no gap.
@@ -21,7 +23,7 @@ const LEAD_PART: f64 = 0.8;
 /// A queue that is too long or too short is put right over this time. Any less, and noise would move the rate.
 const STEERING_S: f64 = 0.4;
 /// After two steps with under half the queue, a rank tries so many times its rate.
-const PROBING: f64 = 1.2;
+const PROBING: f64 = 1.1;
 /// The rate is measured over about so long, in steps that are too long for a shaper's burst to fill.
 const MEMORY_S: f64 = 0.5;
 const LEAST_STEP_S: f64 = 0.04;
@@ -33,7 +35,7 @@ const QUEUE_TIMES_A_PAIR: u32 = 8;
 /// The most of an absence that a rank makes up for.
 const CATCHING_UP_S: f64 = 0.03;
 /// A link that carries this part of ours is about as fast.
-const EQUAL_PART: f64 = 0.7;
+const EQUAL_PART: f64 = 0.6;
 /// Added to every rank's rate, which makes the shares of the ranks on one link equal.
 const FAIR_BYTES_PER_S: f64 = 1250.0;
 /// What all ranks of a host may send before anything has been measured: at once, and in a second.
@@ -49,11 +51,6 @@ const FAST_BYTES_PER_S: f64 = 100e6;
 /// That is judged by bursts of so much a host, which no shaper lets through at once, until they add up to so many bytes or seconds.
 const BURST_BYTES: f64 = 192e3;
 const BURSTS: (f64, f64) = (1e6, 0.03);
-
-/// How long frames should wait at a link that carries so much.
-pub(super) fn queue_time(bytes_per_s: f64) -> Duration {
-    Duration::from_secs_f64([QUEUE_S[0], QUEUE_S[1]][usize::from(bytes_per_s >= SLOW_BYTES_PER_S)])
-}
 
 /// A frame's place in this rank's bulk.
 #[derive(Clone, Copy, Default)]
@@ -138,17 +135,35 @@ impl Outlet {
         }
     }
 
-    /// What the link carries for all ranks of the host.
-    pub fn link_per_s(&self) -> f64 {
-        self.carried_per_s * self.ranks_on_host
+    pub fn is_ample(&self) -> bool {
+        self.usual.1.max(self.calm.1) >= STEERING_S && self.link_per_s() >= AMPLE_BYTES_PER_S
     }
 
+    /// What the link usually carries for the host. A shaper's burst can make a single step look faster.
+    pub fn link_per_s(&self) -> f64 {
+        let means = [self.usual, self.calm].into_iter().filter(|it| it.1 > 0.0).map(|it| it.0 / it.1);
+        means.reduce(f64::max).unwrap_or(self.carried_per_s) * self.ranks_on_host
+    }
+
+    /// How long frames should wait at this link.
     pub fn queue_time(&self) -> Duration {
-        queue_time(self.link_per_s())
+        Duration::from_secs_f64(QUEUE_S[usize::from(self.is_ample())])
+    }
+
+    /// How far this rank may be ahead of its rate once a queue has shown.
+    pub fn lead_bytes(&self) -> usize {
+        (self.bytes_per_s * self.queue_time().as_secs_f64() * LEAD_PART) as usize
     }
 
     /// The longest frame that holds up news for no longer than the queue does.
     pub fn frame_bytes(&self) -> usize {
+        if !self.is_ample() {
+            return if self.has_queued {
+                (self.window_bytes / 2).max(LEAST_BYTES)
+            } else {
+                self.window_bytes
+            };
+        }
         // Ranks seldom all send at the same moment.
         let bytes_per_s = self.carried_per_s * self.ranks_on_host.min(2.0);
         self.window_bytes.max((bytes_per_s * self.queue_time().as_secs_f64() * LEAD_PART) as usize)
@@ -161,7 +176,7 @@ impl Outlet {
 
     /// Whether a peer whose link brings so much is about as fast as this host, and neither is slow.
     pub fn is_equalled_by(&self, link_per_s: f64) -> bool {
-        link_per_s >= (EQUAL_PART * self.link_per_s()).max(SLOW_BYTES_PER_S)
+        link_per_s >= (EQUAL_PART * self.link_per_s()).max(MIDDLING_BYTES_PER_S)
     }
 
     /// Whether it is time for a pair, to learn what the link could carry.
@@ -218,7 +233,7 @@ impl Outlet {
         self.sent += bytes as u64;
         self.queued_bytes += bytes as f64;
         // Until the rate is known, only acknowledgements make room.
-        let is_due = match self.has_queued {
+        let is_due = match self.has_queued && self.is_ample() {
             true => now >= self.asked.1 + self.queue_time().mul_f64(self.ranks_on_host.min(2.0)),
             false => {
                 self.sent - self.asked.0 > self.window_bytes as u64 / 4
@@ -276,7 +291,7 @@ impl Outlet {
         let took_s = best.sent_at.saturating_sub(last.sent_at).as_secs_f64() + best.queued_s - last.queued_s;
         if took_s >= LEAST_STEP_S && best.end > last.end {
             if has_slowed {
-                (self.usual, self.measured_s, self.unused_bytes) = Default::default();
+                (self.usual, self.calm, self.measured_s) = Default::default();
             }
             self.steer((best.end - last.end) as f64, took_s, best.queued_s);
             self.last = Some(best);
@@ -302,8 +317,9 @@ impl Outlet {
 
     /// The link has carried so many `bytes` in `took_s`, and then had this queue.
     fn steer(&mut self, bytes: f64, took_s: f64, queued_s: f64) {
-        // A rank that had less to send says nothing against the link.
-        let allowed = bytes + std::mem::take(&mut self.unused_bytes);
+        // A rank that had less to send says nothing against the link, unless the queue is long all the same.
+        let unused = std::mem::take(&mut self.unused_bytes);
+        let allowed = bytes + if queued_s <= 2.0 * self.queue_time().as_secs_f64() { unused } else { 0.0 };
         let bytes = (self.carried_per_s * took_s).clamp(bytes, allowed);
         let kept = USUAL_S / (USUAL_S + took_s);
         let add_step = |sums: (f64, f64)| (sums.0 * kept + bytes, sums.1 * kept + took_s);
@@ -312,7 +328,9 @@ impl Outlet {
         }
         // A long frame takes time even on an empty link.
         let is_short = queued_s <= self.queue_time().as_secs_f64() / 2.0;
-        let has_room = std::mem::replace(&mut self.was_short, is_short) && is_short;
+        let has_room = std::mem::replace(&mut self.was_short, is_short)
+            && is_short
+            && self.carried_per_s * self.ranks_on_host >= MIDDLING_BYTES_PER_S;
         if queued_s <= EMPTY_S || has_room {
             // It could have carried more.
             self.carried_per_s = self.carried_per_s.max(bytes / took_s);
@@ -335,7 +353,7 @@ impl Outlet {
         let share_per_s = SHARE * known_per_s.min(self.capacity.bytes_per_s() / self.ranks_on_host);
         self.bytes_per_s =
             bytes_per_s.max(if self.is_late() { share_per_s.min(2.0 * self.bytes_per_s) } else { 0.0 });
-        let lead_bytes = (self.bytes_per_s * self.queue_time().as_secs_f64() * LEAD_PART) as usize;
-        self.window_bytes = lead_bytes.max(if self.has_queued { LEAST_BYTES } else { self.window_bytes });
+        self.window_bytes =
+            self.lead_bytes().max(if self.has_queued { LEAST_BYTES } else { self.window_bytes });
     }
 }

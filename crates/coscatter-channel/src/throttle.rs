@@ -36,6 +36,8 @@ const READY: (usize, f64) = (768 << 10, 0.03);
 /// The most ranks that are sent their first bulk at a time. Each may need a new link. If all were dialled at
 /// once, every pair would dial each other, and the last would seem silent for our own backlog.
 pub(super) const MAX_STRANGERS: usize = 16;
+/// Ranks that are no later than this count as running.
+const PROMPT: Duration = Duration::from_millis(15);
 /// With such queues, the news of a death sets off early.
 const QUEUED: Duration = Duration::from_millis(10);
 
@@ -57,6 +59,8 @@ pub(super) struct Throttle {
     /// How long the last frame waited, and the shortest round trip to any other host.
     last_wait: Duration,
     best_trip: Duration,
+    /// When a trip last ended with both ranks running.
+    prompt_at: Time,
     pub absence: Absence,
     pub inflow: Inflow,
 }
@@ -78,6 +82,16 @@ impl Throttle {
         self.ranks_on_host = ranks_on_host;
         self.first_peer_bytes = (FIRST_BYTES / ranks).max(PACKET_BYTES);
         self.outlet.share_link(ranks_on_host);
+    }
+
+    fn window_bytes(&self) -> usize {
+        (READY.0 / self.ranks_on_host + (self.outlet.bytes_per_s * READY.1) as usize).min(self.flight_bytes)
+    }
+
+    /// On a slower link the budget's share would be on its way to many peers at once, and overflow their queues.
+    fn most_kept_bytes(&self) -> usize {
+        let bytes = if self.outlet.is_ample() { usize::MAX } else { 2 * self.outlet.window_bytes };
+        bytes.clamp(self.window_bytes(), self.flight_bytes)
     }
 
     /// Bulk has come from another host.
@@ -141,8 +155,12 @@ impl Throttle {
                 let pair = Some(header.pair).filter(|pair| pair.0 > 0 && frames.peek().is_none());
                 let trip = Trip { sent_at, took, best: self.best_trip, wait, pair };
                 backlog.window.judge(now, trip, in_flight, header.inflow, &self.outlet);
-                self.outlet.judge(now, header.from.0, place, trip);
-                self.last_wait = wait;
+                // An absence is only an upper bound, so one absent peer must not excuse a queue that the others show.
+                self.prompt_at = if absence <= PROMPT { now } else { self.prompt_at };
+                if absence <= PROMPT || self.prompt_at <= sent_at {
+                    self.outlet.judge(now, header.from.0, place, trip);
+                    self.last_wait = wait;
+                }
             }
         }
         if header.is_brisk {
@@ -166,18 +184,16 @@ impl Channels {
     ///
     /// What waits for a slow peer counts only against the budget.
     pub fn room_bytes(&self) -> usize {
-        let Throttle { flight_bytes, kept_bytes, ready_bytes, .. } = self.throttle;
+        let Throttle { kept_bytes, ready_bytes, .. } = self.throttle;
         let room = (self.window_bytes() / 2)
             .saturating_sub(ready_bytes)
-            .min(flight_bytes.saturating_sub(kept_bytes));
+            .min(self.throttle.most_kept_bytes().saturating_sub(kept_bytes));
         if self.strangers.len() < MAX_STRANGERS { room } else { 0 }
     }
 
     /// How much keeps this rank's part of the link busy.
     pub fn window_bytes(&self) -> usize {
-        let throttle = &self.throttle;
-        let bytes = READY.0 / throttle.ranks_on_host + (throttle.outlet.bytes_per_s * READY.1) as usize;
-        bytes.min(throttle.flight_bytes)
+        self.throttle.window_bytes()
     }
 
     /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
@@ -278,7 +294,7 @@ impl Channels {
         // On a link that is never full, the budget is the only window, and must turn over quickly.
         let eighths = if throttle.outlet.has_queued { 5 } else { 1 };
         let is_short_of_room =
-            throttle.kept_bytes - throttle.ready_bytes > throttle.flight_bytes / 8 * eighths;
+            throttle.kept_bytes - throttle.ready_bytes > throttle.most_kept_bytes() / 8 * eighths;
         let mut is_eager = is_first || frame.is_second || is_filling || is_short_of_room || is_reply;
         let place = throttle.outlet.send(now, frame.paced, &mut is_eager);
         is_eager &= ends_turn;

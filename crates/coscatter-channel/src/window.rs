@@ -4,10 +4,12 @@
 //! too much. So a window may be smaller than that, and the sender then rests between fragments, as in Swift (Kumar and others, 2020).
 
 use super::measures::{Capacity, Inflow, OVERLONG, Rate, Trip};
-use super::outlet::{Outlet, SHARE, queue_time};
+use super::outlet::{MIDDLING_BYTES_PER_S, Outlet, SHARE};
 use coscatter_base::Time;
 use std::time::Duration;
 
+/// What a peer's queue may add to our own, if its link is slow, and otherwise. Faster hosts would finish unevenly with less.
+const QUEUE_TIME: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(40)];
 /// The most by which one trip multiplies a window: until the way has been late, and from then on.
 const GROWTH: [f64; 2] = [8.0, 2.0];
 /// The same towards the job's share: on a way that has always been late, as a long one is, and on any other.
@@ -56,18 +58,20 @@ impl Window {
     pub fn judge(&mut self, now: Time, trip: Trip, used_bytes: usize, inflow: [Rate; 3], outlet: &Outlet) {
         let used_bytes = if self.bytes < LEAST_BYTES { self.bytes } else { used_bytes };
         let link_per_s = inflow.iter().map(|rate| rate.bytes_per_s()).fold(0.0, f64::max);
-        let limit = outlet.queue_time() + queue_time(link_per_s);
+        let limit = outlet.queue_time() + QUEUE_TIME[usize::from(link_per_s >= MIDDLING_BYTES_PER_S)];
         let (was_late, is_late) = (self.late_frames > 0, trip.wait > limit);
         self.late_frames = if is_late { self.late_frames.saturating_add(1) } else { 0 };
-        self.is_equal = outlet.is_equalled_by(link_per_s);
+        self.is_equal = outlet.is_equalled_by(link_per_s) || (self.is_equal && !is_late);
         // The link may have slowed, by now or by when it is next late.
         if (!was_late && trip.wait > OVERLONG) || (!is_late && !self.is_equal) {
             self.capacity = Capacity::default();
         }
         let mut bytes = self.fit(used_bytes as f64, trip, limit, Inflow::during(inflow, trip.took)) as usize;
         self.was_in_time |= !is_late;
-        if self.is_equal && trip.wait < PASSING {
+        if self.is_equal && outlet.is_ample() && trip.wait < PASSING {
             bytes = bytes.max(2 * outlet.frame_bytes());
+        } else if self.is_equal && !(was_late && trip.wait > OVERLONG) {
+            bytes = bytes.max(outlet.lead_bytes());
         } else if !was_late {
             bytes = bytes.max(self.bytes.min(LEAST_BYTES));
         }
