@@ -2,10 +2,10 @@
 //!
 //! A pass that fits the pool gives all of a rank's writes to a tile at once, so its host can merge them all. A pass
 //! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
-//! up its pages as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
+//! up its pages in lots as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
+//! A fast link gains nothing from merged entries, so there all that follows the first pass streams, if that takes fewer readings.
 //!
-//! Writes that are made on demand cost a callback for each reading, and only the first reading counts them. So that pass
-//! takes all sweeps until it overflows, and unless a slow link would pay for it, the rest streams if that takes fewer readings.
+//! Only the first reading counts writes that are made on demand. So that pass takes all sweeps until it overflows.
 //!
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
 //! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
@@ -24,12 +24,8 @@ use coscatter_base::{BadInput, Input, Next, Stats, Writes};
 use coscatter_os::cpu::with_simd;
 use std::ops::Range;
 
-/// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
+/// Each pass reads all of the input, for about a fifteenth of what a write costs otherwise. An input of more pools streams.
 const MOST_POOLS: usize = 6;
-/// A slow link must send one pass's pages while the next fills its own, so each aims at this part of the capacity: three fifths of the pool.
-const OVERLAPPED: f64 = 0.75;
-/// It is idle throughout the first, which therefore takes only enough to keep it busy during the second.
-const FIRST: f64 = OVERLAPPED / 2.0;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
@@ -143,15 +139,14 @@ impl Passes {
     fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
         let is_long = self.written > MOST_POOLS * self.capacity;
-        let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
+        let passes = self.left.div_ceil(self.capacity.max(1)).clamp(1, u32::MAX as usize) as u32;
         let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
-        let streams = is_long || (self.is_on_demand && !overlaps && bands < passes(1.0));
+        let streams = is_long || (!overlaps && bands < passes);
         let width = match (streams, self.count) {
             (_, 0) if self.is_on_demand => sweeps_left,
-            (true, 0) => 0,
-            (true, _) => context.band_end(start) - start,
-            (false, 0) if overlaps => (sweeps_left / passes(FIRST)).max(1),
-            (false, _) => sweeps_left.div_ceil(passes(if overlaps { OVERLAPPED } else { 1.0 })),
+            (true, 0) if is_long => 0,
+            (true, 1..) => context.band_end(start) - start,
+            _ => sweeps_left.div_ceil(passes),
         };
         let window = start..start + width.min(self.widest);
         self.radix.begin(&window, |tile| context.reader(tile));
