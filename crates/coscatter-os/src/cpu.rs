@@ -109,10 +109,16 @@ pub fn prefetch<T>(start: *const T, at: usize) {
 /// Fetches the part of an input that will be read a little after `now`. The processor's own guesses stop at each page.
 #[inline(always)]
 pub fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
-    const AHEAD: usize = 512;
-    for at in now.step_by(64 / size_of::<T>()) {
-        prefetch(all.as_ptr(), at + AHEAD);
-    }
+    let (ahead, hint) = (knob(0), knob(1));
+    use std::arch::x86_64::*;
+    let p = |at: usize| all.as_ptr().wrapping_add(at + ahead).cast::<i8>();
+    let lines = now.step_by(64 / size_of::<T>());
+    unsafe { match hint {
+        0 => lines.for_each(|at| _mm_prefetch::<_MM_HINT_T0>(p(at))),
+        1 => lines.for_each(|at| _mm_prefetch::<_MM_HINT_T1>(p(at))),
+        2 => lines.for_each(|at| _mm_prefetch::<_MM_HINT_NTA>(p(at))),
+        _ => {}
+    } }
 }
 
 /// Fills `out` with the items of an input from `first` on, widened, and fetches later ones.
@@ -121,3 +127,8 @@ pub fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn
     prefetch_ahead(all, first..first + out.len());
     out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
 }
+///
+pub static mut KNOBS: [usize; 4] = [512, 2, 128, 0];
+///
+#[inline(always)]
+pub fn knob(n: usize) -> usize { unsafe { KNOBS[n] } }

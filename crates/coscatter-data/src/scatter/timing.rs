@@ -136,6 +136,7 @@ fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
 
 /// Follows `COSCATTER_SIMD`, as a join would.
 fn choose_simd() {
+    if let Ok(k) = std::env::var("K") { unsafe { coscatter_os::cpu::KNOBS = [512, 2, 128, k.parse().unwrap()] } }
     if let Some(name) = std::env::var("COSCATTER_SIMD").ok().filter(|name| name != "best") {
         let named = Simd::ALL.into_iter().find(|simd| format!("{simd:?}").eq_ignore_ascii_case(&name));
         let simd = named.expect("COSCATTER_SIMD is best, avx512, avx2 or plain");
@@ -283,5 +284,40 @@ fn report_counts_at_scale() {
             loads.link_skew(),
             loads.rank_skew()
         );
+    }
+}
+
+struct Sh(Arc<Particles>);
+impl Input for Sh { fn writes(&self) -> Writes<'_> { self.0.writes() } }
+#[test]
+#[ignore]
+fn knobs() {
+    choose_simd();
+    for (hosts, each, cells, n) in [(256usize, 8usize, 2_000_000_000u64, 40_000_000u64), (8, 4, 32_000_000, 5_000_000)] {
+        let roster = roster(&Topology::new((0..hosts * each).map(|r| r / each)));
+        let c = (0..n).map(|i| mix(i) % cells);
+        let input = Arc::new(Particles(if hosts > 8 { Ok(c.map(|c| c as u32).collect()) } else { Err(c.collect()) }, (0..n).map(|i| i as f64).collect()));
+        let job_config = roster.member_infos()[0].job_config;
+        let settings = Settings { rank: Rank(0), job_config, timeout: Duration::MAX, estimates: false, planted: None };
+        let mut ws = Workspace::new(Arc::new(Region::anonymous(job_config.staging_bytes()).unwrap()), Buffers::new(&job_config));
+        for (ahead, hint) in [(512, 2), (1024, 0), (512, 2), (1024,0), (512, 2)] {
+            print!("ahead {ahead} hint {hint}:");
+            for batch in [128, 256] { for pre in [0, 1, 2, 3] {
+                unsafe { coscatter_os::cpu::KNOBS = [ahead, hint, batch, pre] };
+                let mut best = 9e9f64;
+                for _ in 0..3 {
+                    let layout = Layout::blocks(cells, hosts * each);
+                    let spec = Spec::new(&layout, Op::Sum, Type::F64, 0, 0);
+                    let call = ScatterCall { spec, layout, input: Box::new(Sh(input.clone())), pattern: None };
+                    let mut e = Exchange::new((&settings, roster.clone()), (EpochId::default(), Round(1)), (call, false), &mut ws).unwrap();
+                    let t = Instant::now();
+                    while e.take_source_report().is_none() { e.work(&mut ws, CONDITIONS).unwrap(); }
+                    best = best.min(t.elapsed().as_secs_f64() * 1e9 / n as f64);
+                    e.end(&mut ws);
+                }
+                print!(" b{batch}p{pre} {best:.2}");
+            } }
+            println!();
+        }
     }
 }

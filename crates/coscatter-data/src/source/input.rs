@@ -17,7 +17,7 @@ use std::ops::Range;
 
 pub(crate) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
-const BATCH: usize = 256;
+const BATCH: usize = 1024;
 
 /// What the first pass finds out for the plan.
 #[derive(Default)]
@@ -77,7 +77,7 @@ impl Batch {
     ) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
         // A power of two leaves the vector loops no remainders.
-        let count = (BATCH >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
+        let count = (cpu::knob(2) >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
         let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..count];
         number(layout, (writes, first), cells, &mut self.words[..count])?;
         let range = first * components..(first + count) * components;

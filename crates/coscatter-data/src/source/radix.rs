@@ -198,6 +198,22 @@ impl Radix {
             };
             (place + 1).is_multiple_of(BUFFER_ENTRIES).then_some(place / BUFFER_ENTRIES)
         };
+        if coscatter_os::cpu::knob(3) >= 2 { unsafe {
+            let chains = self.chains.as_mut_ptr().wrapping_sub(self.first_tile as usize);
+            let (base, pm) = (pool.entries(Extent::EMPTY).as_mut_ptr(), pool.page_entries() - 1);
+            if coscatter_os::cpu::knob(3) == 3 { for &p in positions { coscatter_os::cpu::prefetch(base, (*chains.wrapping_add((p.into() >> shift) as usize)).end as usize); } }
+            for (at, (&p, &word)) in positions.iter().zip(words).enumerate() {
+                let p: u64 = p.into();
+                let chain = &mut *chains.wrapping_add((p >> shift) as usize);
+                let mut end = chain.end;
+                if end & pm == 0 { std::hint::cold_path(); let Some(page) = pool.allocate(chain.reader as usize, end) else { return at }; end = page.start; coscatter_os::cpu::prefetch(base, end as usize); }
+                chain.end = end + 1; chain.entries += 1;
+                base.add(end as usize).write(Entry { slot: (p & mask) as u16, word });
+                std::arch::x86_64::_mm_prefetch::<{std::arch::x86_64::_MM_HINT_T1}>(base.add(end as usize).cast::<i8>().wrapping_add(24));
+            }
+            return positions.len();
+        } }
+        if coscatter_os::cpu::knob(3) == 1 { for &p in positions { unsafe { let c = *cursors.wrapping_add((p.into() >> shift) as usize); coscatter_os::cpu::prefetch(entries.cast::<u8>(), c as usize * 10 + 9); } } }
         for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
             if let Some(partition) = store(position.into(), word) {
                 std::hint::cold_path();
