@@ -1,7 +1,7 @@
 # The races of the first data path
 
 These figures no longer describe coscatter: [the second data path](data-path.md) replaced the code that they measured, and has
-[its own](../docs/performance.md#on-one-machine). They are kept as what it has to beat. Their bars were lower, mpi-local did not yet race, and all stores were in memory.
+[its own](figures-of-0.1.md#on-one-machine). They are kept as what it has to beat. Their bars were lower, mpi-local did not yet race, and all stores were in memory.
 
 ![Step times of coscatter at d9211cc, the best MPI version and PETSc, as multiples of the floor](../docs/plots/race.svg)
 

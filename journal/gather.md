@@ -63,7 +63,7 @@ A rank that has voted may still be asked. If its caller has given up and taken t
 
 ## Against MPI
 
-Three runs at f96abfc, with misses in bold; [docs/performance.md](../docs/performance.md#gathers-and-patterns) has the set-up. On fast links, `TASK=gather bench/run 8x4 0 W 5e6 3.2e7 3`, bare,
+Three runs at f96abfc, with misses in bold; [figures-of-0.1](figures-of-0.1.md#gathers-and-patterns) has the set-up. On fast links, `TASK=gather bench/run 8x4 0 W 5e6 3.2e7 3`, bare,
 the aim was 1.3 times as fast as the best of mpi-direct, mpi-combine and petsc.
 
 | | calm | storm | zipf | halo |

@@ -45,7 +45,7 @@ A link that turns out to be fast changes the form of its records, and the positi
 ## Speed
 
 `TASK=pattern bench/run 8x4 0 W 5e6 3.2e7 3 coscatter-bare petsc` at f96abfc, three times on a quiet machine. The aim was to be no slower than PetscSF.
-Seconds and processor times are the medians of the runs; [docs/performance.md](../docs/performance.md#gathers-and-patterns) has the set-up.
+Seconds and processor times are the medians of the runs; [figures-of-0.1](figures-of-0.1.md#gathers-and-patterns) has the set-up.
 
 | | times as fast, each run | seconds | PetscSF | ns of processor time a write | PetscSF |
 |---|--:|--:|--:|--:|--:|

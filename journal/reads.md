@@ -23,7 +23,7 @@ Codes that were ported read their field back with `read`, which took 4 to 7 time
 
 ## Where it stands
 
-**It is as fast as MPI only for mostly local reads.** Three runs of `8x4 0 W 5e6 3.2e7 3` at f96abfc, on [a quiet machine](../docs/performance.md#gathers-and-patterns). Seconds and processor times are the medians of the runs.
+**It is as fast as MPI only for mostly local reads.** Three runs of `8x4 0 W 5e6 3.2e7 3` at f96abfc, on [a quiet machine](figures-of-0.1.md#gathers-and-patterns). Seconds and processor times are the medians of the runs.
 
 | | times as fast, each run | `read`, s | `mpi-direct`, s | ns a cell, `read` and MPI |
 |---|--:|--:|--:|---|
