@@ -1,6 +1,6 @@
 # The model check and new seeds, after the rules for worlds and stores
 
-**Result.** No wrong answer and no lost commit. Two seeds missed a promised time, and both stay open.
+**Result.** No wrong answer and no lost commit. Two seeds missed a promised time, and one of the causes stays open.
 
 | check | code | result |
 |---|---|---|
@@ -10,9 +10,15 @@
 
 ## The two that failed
 
-- `cargo xtask sim --replay 7004858 --fault-mix=crash-in-recovery`. A restarted rank hangs at the end of its join. It is named as *restarted* in time, and as *unreachable* late. That is [the known bug](bug-joiner-that-hangs.md), and no fix was tried.
+- `cargo xtask sim --replay 7004858 --fault-mix=crash-in-recovery`. A restarted rank hangs at the end of its join. It is named as *restarted* in time, and as *unreachable* late. That was [the known bug](bug-joiner-that-hangs.md), which has since been fixed.
 - `cargo xtask sim --replay 7200761 --fault-mix=single --patterns --grids`. After a disk is mended, no round commits within 5 s. The job does not hang: a large round sends to one rank all the while, at about 600 kB/s,
   through sockets of 1 KiB with a latency of 2 ms. Its fragments follow each other within 5 ms, so no sender rests. Whether the time allowed for that round is too short, or the channel too slow on such sockets, was not settled.
+
+## Again, with the new data path, checkpoints and spares
+
+At 5ac292a4 the model check passed 113 of 113 cases, and six jobs of the outside check had no violation. Just before the check of a new connection's window, 4,600 new seeds passed:
+450 of each of ten fault mixes from 8001000 on, in thirds with more operations on demand, with checkpoints, unstored rounds and gathers, and with patterns and grids; and 50 each with many hosts and beyond the budget.
+Calls now draw their own inputs, so the two seeds above deal other jobs, and replay only at 7666e849.
 
 ## Size
 
