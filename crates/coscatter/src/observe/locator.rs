@@ -6,6 +6,7 @@
 use crate::bootstrap::config::{Config, ancestors_below_launcher};
 use crate::bootstrap::key::Key;
 use crate::os::close_on_fork::CloseOnFork;
+use crate::os::signals::growing_a_file;
 use coscatter_base::codec::{decode, encode};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub(crate) fn wear(config: &Config) -> Option<CloseOnFork<File>> {
     let locator =
         Locator { key: config.key.as_ref()?.to_bytes(), seeds: config.seeds.clone(), size: config.size };
     let file = CloseOnFork::open(|| memfd_create(name(config), MemfdFlags::CLOEXEC).map(File::from)).ok()?;
-    (&*file).write_all(&encode(&locator)).ok().map(|()| file)
+    growing_a_file(|| (&*file).write_all(&encode(&locator))).ok().map(|()| file)
 }
 
 fn name(config: &Config) -> String {

@@ -4,22 +4,21 @@
 
 use crate::error::Error;
 use crate::os::close_on_fork::CloseOnFork;
+use crate::os::signals::growing_a_file;
 use coscatter_base::{Incarnation, JobConfig};
 use coscatter_os::{Access, Region};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
-use rustix::process::{Resource, getrlimit};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 /// A nameless file of `bytes`. It is sealed: shrinking it would kill whoever touched its end.
 pub(super) fn sealed_file(name: &str, bytes: usize) -> io::Result<CloseOnFork> {
-    // Asking for more would raise SIGXFSZ.
-    if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < bytes as u64) {
-        return Err(io::Error::other(format!("ulimit -f allows no file of {bytes} bytes")));
-    }
     let file = CloseOnFork::open(|| fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING))?;
-    fs::ftruncate(&file, bytes as u64)?;
+    growing_a_file(|| Ok(fs::ftruncate(&file, bytes as u64)?)).map_err(|error| match error.kind() {
+        ErrorKind::FileTooLarge => io::Error::other(format!("ulimit -f allows no file of {bytes} bytes")),
+        _ => error,
+    })?;
     fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
     Ok(file)
 }

@@ -2,11 +2,11 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
-use crate::harness::wait_until;
+use crate::harness::{PATIENCE, wait_until};
 use coscatter::{Fault, Rank, Round};
 use rustix::process::Resource;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[test]
 fn a_full_disk_fails_the_round_cleanly_and_the_retry_commits_once_there_is_room() {
@@ -173,4 +173,20 @@ fn a_copy_that_cannot_be_loaded_for_want_of_descriptors_is_kept() {
     assert!(matches!(job.got(0), Got::Values(_)));
     job.restart(&[1]);
     job.check_kept(round, 1);
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_that_comes_at_any_moment_of_a_join_ends_no_rank() {
+    for _ in 0..20 {
+        let mut job = Job::new(&[1, 1], &[("COSCATTER_DURABILITY", "bare"), ("COSCATTER_LOG", "off")]);
+        job.spawn(0);
+        job.spawn(1);
+        let began = Instant::now();
+        while !job.has_answered(1) {
+            assert!(began.elapsed() < PATIENCE, "rank 1 never joined");
+            [Some(0), None].into_iter().for_each(|bytes| job.limit(&[1], Resource::Fsize, bytes));
+        }
+        assert_eq!(job.agreed(&[0, 1]), Got::Joined { restarted: false });
+        assert_eq!(job.ask(&[0, 1], Order::Spin(1)), Got::Done);
+    }
 }

@@ -181,10 +181,7 @@ impl Job {
 
     #[track_caller]
     fn lose(&self, rank: usize, error: &std::io::Error) -> ! {
-        // It may only be waiting for another, which has ended.
-        let end = |&it: &usize| Some((it, waitpid(Some(self.pid(it)), WaitOptions::NOHANG).ok()??.1));
-        let ends: Vec<_> = self.running.keys().filter_map(end).collect();
-        panic!("rank {rank} does not answer: {error}; processes that have ended: {ends:?}")
+        panic!("rank {rank} does not answer: {error}")
     }
 
     #[track_caller]
@@ -299,8 +296,12 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
+        let end = |(&rank, it): (&usize, &mut Process)| Some((rank, it.child.try_wait().ok()??));
+        let ends = Vec::from_iter(self.running.iter_mut().filter_map(end));
         self.running.clear();
         if std::thread::panicking() {
+            // A rank that a signal has ended leaves no word in its log.
+            ends.iter().for_each(|(rank, status)| eprintln!("rank {rank} had ended, with {status}"));
             self.all().into_iter().for_each(|rank| eprint!("{}", self.log(rank)));
         }
     }
