@@ -15,6 +15,7 @@ use coscatter_base::WorldId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt::Debug;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -127,12 +128,20 @@ fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
 /// may have for itself.
 fn name(config: &Config, script: Option<&Script>) -> u64 {
     match (&config.world, config.given_job()) {
-        (Some(world), _) => digest((world, None::<PathBuf>)),
-        (None, Some(job)) => digest((job, subfolder(config))),
+        (Some(world), _) => lasting_digest(&[world.into()], &[None]),
+        (None, Some(job)) => lasting_digest(&[job.into()], &[subfolder(config)]),
         (None, None) => {
-            digest((command(), subfolder(config), script.map(Script::changes).unwrap_or_default()))
+            let [folder, store] = script.map(Script::changes).unwrap_or_default();
+            lasting_digest(&command(), &[subfolder(config), folder, store])
         }
     }
+}
+
+/// It names folders of stores, so it is part of the stored format.
+fn lasting_digest(words: &[OsString], paths: &[Option<PathBuf>]) -> u64 {
+    let words = Vec::from_iter(words.iter().map(|word| word.as_bytes()));
+    let paths = Vec::from_iter(paths.iter().map(|path| Some(path.as_ref()?.as_os_str().as_bytes())));
+    first_word(blake3::hash(&postcard::to_allocvec(&(words, paths)).expect("lists of bytes can be encoded")))
 }
 
 fn command() -> Vec<OsString> {

@@ -88,3 +88,12 @@ fn a_script_that_only_goes_down_from_its_folder_has_made_the_same_change_on_ever
     assert_eq!([change("/a/", "/a"), change("", "")], [None, None]);
     assert_eq!([change("/b", "/a"), change("/b", "")], [Some("/b".into()), Some("/b".into())]);
 }
+
+#[test]
+fn a_worlds_folder_has_the_same_name_in_every_build() {
+    let mut config = config();
+    config.world = Some("dé".into());
+    // One word of three bytes, and one path that is absent.
+    let digest = first_word(blake3::hash(b"\x01\x03d\xc3\xa9\x01\x00"));
+    assert_eq!(Joining::begin(&config).unwrap().folder(), format!("world-{digest:016x}-0"));
+}
