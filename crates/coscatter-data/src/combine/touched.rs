@@ -168,8 +168,11 @@ fn list_in_strides<const STRIDE: usize>(words: impl Iterator<Item = (u32, u64)>,
 fn list_by_table(words: impl Iterator<Item = (u32, u64)>, places: &mut [u32]) {
     let mut count = 0;
     for (first, word) in words {
-        for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
-            let eight = ONES[usize::from(byte)].map(|place| first.wrapping_add(8 * nth as u32 + place));
+        for nth in 0..8 {
+            let (byte, mut eight) = ((word >> (8 * nth)) as u8, [first.wrapping_add(8 * nth); 8]);
+            for (place, one) in eight.iter_mut().zip(&ONES[usize::from(byte)]) {
+                *place = place.wrapping_add(*one);
+            }
             places[count..count + 8].copy_from_slice(&eight);
             count += byte.count_ones() as usize;
         }

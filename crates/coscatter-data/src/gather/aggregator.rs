@@ -1,18 +1,22 @@
 //! Unites what the sources of this host want of a part into one request, and gives each its share of the answer.
 //!
 //! Sources go through their tiles in the same order, and say how far they have come. A part is asked for when all have passed it.
+//! On a fast link, lists that are short together are only joined.
 //!
 //! The receiver paces the link, as in Homa (Montazeri et al., SIGCOMM 2018): it asks for a window of answers at a time. With all its
 //! requests out at once, everyone would answer the earliest host first, overflow its queue, and leave the other hosts idle.
 //!
 //! Invariant: all wishes of the source that is furthest behind are due. So its window opens again, and nobody waits for ever.
 
-use super::wire::{self, Part, Record, Ticket};
+use super::wire::{Part, Record, Sets, Ticket};
 use super::{Tools, turn_of};
+use crate::combine::Ranks;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::inbox::Turn;
 use crate::flow::outbox::Kind;
+use bytes::Bytes;
 use coscatter_base::{Malformed, Rank};
+use coscatter_os::cpu::at_full_speed;
 use std::collections::BTreeMap;
 
 /// The slots that one source wants of a part.
@@ -25,8 +29,10 @@ struct Wish {
 /// A request that has not been answered.
 struct Open {
     part: Part,
-    set: Box<[u8]>,
+    /// None if the wishes were joined.
+    united: Option<Box<[u8]>>,
     wishes: Vec<Wish>,
+    slots: usize,
     /// Those of its answer, if that crosses the link.
     bytes: usize,
 }
@@ -38,8 +44,7 @@ pub(super) struct Aggregator {
     waiting: BTreeMap<(Option<Turn>, Part, Rank), Vec<Wish>>,
     open: BTreeMap<u64, Open>,
     requests: u64,
-    bits: Vec<u64>,
-    table: Vec<u8>,
+    set: Box<Ranks>,
     held_bytes: usize,
     pub(super) awaited_bytes: usize,
 }
@@ -51,8 +56,7 @@ impl Aggregator {
             waiting: BTreeMap::new(),
             open: BTreeMap::new(),
             requests: 0,
-            bits: Vec::new(),
-            table: Vec::new(),
+            set: bytemuck::zeroed_box(),
             held_bytes: 0,
             awaited_bytes: 0,
         }
@@ -97,19 +101,24 @@ impl Aggregator {
             && effort < 8 * QUANTUM
             && let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < until)
         {
-            let ((_, part, answerer), wishes) = first.remove_entry();
-            self.bits.clear();
-            self.bits.resize(part.words(), 0);
-            for wish in &wishes {
-                tools.sets.unite(part, &wish.set, &mut self.bits)?;
-            }
-            let (slots, is_far) = (wire::count(&self.bits), !context.is_near(answerer));
+            let ((_, part, answerer), mut wishes) = first.remove_entry();
+            let (number, is_far) = (self.requests, !context.is_near(answerer));
+            let is_coded = is_far && !tools.outbox.link.is_fast;
+            // A pattern's request must be the same in every round.
+            wishes.sort_by_key(|wish| wish.source);
+            let sets = wishes.iter().map(|wish| &*wish.set);
+            let (set, slots, united) =
+                match (!is_coded).then(|| tools.sets.join(part, sets.clone())).flatten() {
+                    Some(list) => (list, list.len() / 2, None),
+                    None => {
+                        let slots = self.unite(&mut tools.sets, part, sets)?;
+                        let set = tools.sets.encode(&self.set.bits[..part.words()], is_coded);
+                        self.held_bytes += set.len();
+                        (set, slots, Some(set.into()))
+                    }
+                };
             tools.outbox.stats.entries_sent += if is_far { slots as u64 } else { 0 };
-            let (number, is_coded) = (self.requests, is_far && !tools.outbox.link.is_fast);
-            let (set, key) = (
-                tools.sets.encode(&self.bits, is_coded),
-                (part.position, [context.me(), answerer], is_coded),
-            );
+            let key = (part.position, [context.me(), answerer], is_coded);
             let (request, data) = match is_far.then(|| tools.outbox.dictionary.offer_set(key, set)).flatten()
             {
                 Some(is_new) => {
@@ -119,35 +128,55 @@ impl Aggregator {
             };
             request.send(&mut tools.outbox, (answerer, Kind::Requests), data);
             effort += 256 * wishes.len() + slots;
-            self.held_bytes += size_of::<Open>() + set.len();
+            self.held_bytes += size_of::<Open>();
             let bytes = if is_far { slots * context.spec.ty.bytes() } else { 0 };
             self.awaited_bytes += bytes;
-            self.open.insert(self.requests, Open { part, set: set.into(), wishes, bytes });
+            self.open.insert(self.requests, Open { part, united, wishes, slots, bytes });
             self.requests += 1;
         }
         Ok(effort > 0)
     }
 
-    /// Passes an answer on. The sources have room for it, and their windows together bound what waits here.
-    pub fn answered(
+    /// Replaces its set with the union of some, and counts that.
+    fn unite<'a>(
         &mut self,
-        context: &Context,
-        tools: &mut Tools,
-        number: u64,
-        values: &[u8],
-    ) -> Result<(), Malformed> {
-        let Open { part, set, wishes, bytes } =
+        sets: &mut Sets,
+        part: Part,
+        mut all: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<usize, Malformed> {
+        let bits = &mut self.set.bits[..part.words()];
+        bits.fill(0);
+        all.try_for_each(|set| sets.unite(part, set, bits))?;
+        Ok(at_full_speed(
+            #[inline(always)]
+            || self.set.count(part.slots().end),
+        ))
+    }
+
+    /// Passes an answer on. The sources have room for it, and their windows together bound what waits here.
+    pub fn answered(&mut self, tools: &mut Tools, number: u64, answer: &Bytes) -> Result<(), Malformed> {
+        let Open { part, united, wishes, slots, bytes } =
             self.open.remove(&number).ok_or(Malformed("an answer to no request"))?;
-        self.held_bytes -= size_of::<Open>() + set.len();
+        self.held_bytes -= size_of::<Open>();
         self.awaited_bytes -= bytes;
-        if wishes.len() > 1 {
-            self.table.resize(self.table.len().max(part.slots().end * context.spec.ty.bytes()), 0);
-            tools.answers.spread(values, tools.sets.decode(part, &set)?, &mut self.table)?;
+        if let Some(set) = united.as_deref() {
+            self.held_bytes -= set.len();
+            self.unite(&mut tools.sets, part, [set].into_iter())?;
         }
+        let (values, all, mut places) = (tools.answers.values(answer, slots)?, &*self.set, 0..slots);
         for Wish { source, number, set } in &wishes {
-            let share = match wishes.len() {
-                1 => values,
-                _ => tools.answers.pick(&self.table, tools.sets.decode(part, set)?, false),
+            let share = match &united {
+                Some(united) if united == set => &answer[..],
+                Some(_) => tools.answers.pick(
+                    &values,
+                    (tools.sets.decode(part, set)?, |slot| all.rank(slot as u16)),
+                    false,
+                ),
+                None => tools.answers.pick(
+                    &values,
+                    (tools.sets.decode(part, set)?, |_| places.next().unwrap_or(0)),
+                    false,
+                ),
             };
             Record::Answer(Ticket::Source(*number)).send(&mut tools.outbox, (*source, Kind::Answers), share);
             self.held_bytes -= size_of::<Wish>() + set.len();
@@ -161,6 +190,6 @@ impl Aggregator {
     }
 
     pub fn bytes(&self) -> usize {
-        self.held_bytes + self.table.len()
+        self.held_bytes
     }
 }

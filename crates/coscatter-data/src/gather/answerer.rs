@@ -14,7 +14,10 @@ use crate::flow::outbox::Kind;
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
 use coscatter_os::Allowance;
+use coscatter_os::cpu::prefetch;
 use std::collections::{BTreeMap, VecDeque};
+
+const AHEAD_BYTES: usize = 2048;
 
 pub(super) struct Request {
     pub from: Rank,
@@ -161,13 +164,17 @@ impl Answerer {
         context: &Context,
         tools: &mut Tools,
         number: u64,
-        values: &[u8],
+        values: &Bytes,
     ) -> Result<(), Malformed> {
         let unasked = Malformed("an answer to no request");
         let cached = self.cache.get_mut(number as usize).ok_or(unasked)?;
         let (set, waiting) = cached.awaited.pop_front().ok_or(unasked)?;
         waiting.into_iter().for_each(|request| self.due.push(context, request));
-        tools.answers.spread(values, tools.sets.decode(cached.part, &set)?, &mut cached.table)
+        let (slots, size) = (tools.sets.decode(cached.part, &set)?, context.spec.ty.bytes());
+        for (value, &slot) in tools.answers.values(values, slots.len())?.chunks(size).zip(slots) {
+            cached.table[slot as usize * size..][..size].copy_from_slice(value);
+        }
+        Ok(())
     }
 
     /// Makes one quantum of answers, while the outbox has room for them. True if there were any.
@@ -201,7 +208,14 @@ impl Answerer {
         };
         let (slots, outbox) = (tools.sets.decode(part, &set)?, &mut tools.outbox);
         let is_slow = !context.is_near(from) && !outbox.link.is_fast;
-        let values = tools.answers.pick(table, slots, is_slow);
+        // Many slots ascend, and need most lines of a block that is in no cache.
+        let (size, ahead) =
+            (context.spec.ty.bytes(), if wire::is_few(part, slots.len()) { 0 } else { AHEAD_BYTES });
+        let place = move |slot: u32| {
+            prefetch(table.as_ptr(), slot as usize * size + ahead);
+            slot as usize
+        };
+        let values = tools.answers.pick(table, (slots, place), is_slow);
         let (kind, count) = match ticket {
             Ticket::Intermediate(_) => (Kind::Prompt, &mut outbox.stats.entries_forwarded),
             _ => (Kind::Answers, &mut outbox.stats.entries_merged),

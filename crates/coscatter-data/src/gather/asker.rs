@@ -1,22 +1,23 @@
-//! A source's part in a gather: asks for the distinct slots of each tile that it has staged, and writes the answers to the output.
+//! A source's part in a gather: asks for the slots of each tile that it has staged, and writes the answers to the output.
 //!
-//! The entries never leave its pages. So a tile costs the other stages no more however often its cells repeat, and a plan that cuts
-//! it only cuts a bitmap.
+//! A few slots are listed as they lie, and their entries numbered. Others are marked in a bitmap, so a tile costs the other stages no more
+//! however often its cells repeat. Either way an entry finds its value in the answer by the rank of its slot.
 //!
 //! Invariant: the tiles that have been asked for and are not yet written fit the window, or are one.
 
 use super::wire::{self, Part, Record, Ticket};
 use super::{Tools, turn_of};
-use crate::combine::Entry;
+use crate::combine::{Entry, Ranks};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::inbox::Turn;
 use crate::flow::message::Extent;
-use crate::flow::outbox::Kind;
+use crate::flow::outbox::{Kind, Outbox};
 use crate::source::{Staged, Stager};
 use bytes::Bytes;
-use coscatter_base::Malformed;
-use coscatter_os::cpu::prefetch;
+use coscatter_base::{Malformed, Rank};
+use coscatter_os::cpu::{at_full_speed, prefetch};
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::select_unpredictable;
 
 /// What the records of a part take at all stages, in slots of the window.
 const PART_COST: usize = 16;
@@ -34,10 +35,35 @@ struct Tile {
 /// A tile that has been asked for.
 struct Open {
     tile: Tile,
-    /// Each part with its set, and its values once they have come.
-    parts: Vec<(Part, Box<[u8]>, Option<Bytes>)>,
+    /// The slots that its entries have now.
+    bits: Box<[u64]>,
+    /// How many values each part was asked for, and its answer once that has come.
+    parts: Vec<(usize, Option<Bytes>)>,
     lacking: usize,
     cost: usize,
+}
+
+impl Open {
+    /// Asks for so many `slots` of its next part, if any. Its `first` part has that number.
+    fn send(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        (first, (part, answerer)): (u64, (Part, Rank)),
+        (set, slots): (&[u8], usize),
+    ) {
+        let (number, is_streamed) = (first + self.lacking as u64, self.tile.turn.sweep >= self.tile.until);
+        if slots == 0 {
+            return;
+        } else if context.is_near(context.routes.tiling.place(part.position).0) {
+            Record::Request(Ticket::Source(number), part).send(outbox, (answerer, Kind::Requests), set);
+        } else {
+            let to = (context.topology().aggregator(context.host, answerer), Kind::Prompt);
+            Record::Wish { number, part, answerer, is_streamed }.send(outbox, to, set);
+        }
+        outbox.stats.entries_combined += slots as u64;
+        self.parts.push((slots, None));
+        (self.lacking, self.cost) = (self.lacking + 1, self.cost + slots + PART_COST);
+    }
 }
 
 pub(super) struct Asker {
@@ -54,10 +80,12 @@ pub(super) struct Asker {
     parts: u64,
     cost: usize,
     window: usize,
-    /// The slots of the first staged tile, and the values of the first answered one.
+    /// The slots of the first staged tile, and its parts with those who answer for them.
     bits: Vec<u64>,
-    part_bits: Vec<u64>,
-    table: Vec<u8>,
+    ways: Vec<(Part, Rank)>,
+    /// The slots and the values of the first answered tile.
+    ranks: Box<Ranks>,
+    values: Bytes,
 }
 
 impl Asker {
@@ -74,8 +102,9 @@ impl Asker {
             cost: 0,
             window,
             bits: vec![0; context.routes.tiling.slots() / 64],
-            part_bits: Vec::new(),
-            table: Vec::new(),
+            ways: Vec::new(),
+            ranks: bytemuck::zeroed_box(),
+            values: Bytes::new(),
         }
     }
 
@@ -110,15 +139,33 @@ impl Asker {
             if self.cost > 0 && self.cost + most.min(64 * self.bits.len()) > self.window {
                 break;
             }
-            while tile.read < tile.extents.len() && effort < 2 * QUANTUM {
+            find_ways(context, tile.turn.position, &mut self.ways);
+            let is_listed = self.ways.iter().all(|&(part, _)| wire::is_few(part, most));
+            while !is_listed && tile.read < tile.extents.len() && effort < 2 * QUANTUM {
                 stager.prefetch(&tile.extents[tile.read + 1..]);
                 let entries = stager.entries(tile.extents[tile.read]);
-                mark(&mut self.bits, entries);
+                at_full_speed(
+                    #[inline(always)]
+                    || mark(&mut self.bits, entries),
+                );
                 (tile.read, effort) = (tile.read + 1, effort + entries.len());
             }
-            if let Some(tile) = self.staged.pop_front_if(|tile| tile.read == tile.extents.len()) {
+            if let Some(tile) = self.staged.pop_front_if(|tile| is_listed || tile.read == tile.extents.len())
+            {
                 self.staged.front().inspect(|next| stager.prefetch(&next.extents));
-                effort += 256 * (1 + self.send(context, tools, Tile { read: 0, ..tile }));
+                let (first, tile) = (self.parts, Tile { read: 0, ..tile });
+                let mut open = Open { tile, bits: Box::default(), parts: Vec::new(), lacking: 0, cost: 0 };
+                open.bits = match is_listed {
+                    true => self.send_lists(context, (tools, stager), &mut open),
+                    false => self.send_marked(context, tools, &mut open),
+                };
+                open.cost += open.bits.len();
+                (self.parts, self.cost) = (first + open.lacking as u64, self.cost + open.cost);
+                effort += 256 * (1 + open.lacking) + most;
+                match open.lacking {
+                    0 => self.answered.push_back(open),
+                    _ => _ = self.open.insert(first, open),
+                }
             }
         }
         let next = |tile: &Tile| tile.turn.min(Turn::first_of(tile.until));
@@ -132,47 +179,51 @@ impl Asker {
         effort > 0 || has_closed_more
     }
 
-    /// Sends the marked slots of each part of a tile, and says how many parts had any.
-    ///
-    /// An owner on this host is asked directly, whatever the plan: that costs no link anything.
-    fn send(&mut self, context: &Context, tools: &mut Tools, tile: Tile) -> usize {
-        let (start, tiling) = (tile.turn.position, &context.routes.tiling);
-        let ((owner, offset), is_streamed) = (tiling.place(start), tile.turn.sweep >= tile.until);
-        let is_near = context.is_near(owner);
-        let whole = start..start + (tiling.slots() as u64).min(tiling.layout().values_of(owner) - offset);
-        let buckets = context.routes.buckets(start).take_while(|_| !is_near);
-        let ranges = buckets.map(|it| (it.position..it.position + it.width as u64, it.merger));
-        let (first, mut parts, mut cost) = (self.parts, Vec::new(), 0);
-        for (positions, answerer) in ranges.chain(is_near.then_some((whole, owner))) {
-            for part in Part::all(context, positions) {
-                self.part_bits.clear();
-                self.part_bits
-                    .extend_from_slice(&self.bits[(part.base() - start) as usize / 64..][..part.words()]);
-                part.trim(&mut self.part_bits);
-                let (slots, number) = (wire::count(&self.part_bits), self.parts);
-                if slots == 0 {
-                    continue;
-                }
-                let (set, outbox) = (tools.sets.encode(&self.part_bits, false), &mut tools.outbox);
-                if is_near {
-                    Record::Request(Ticket::Source(number), part).send(outbox, (owner, Kind::Requests), set);
-                } else {
-                    let to = (context.topology().aggregator(context.host, answerer), Kind::Prompt);
-                    Record::Wish { number, part, answerer, is_streamed }.send(outbox, to, set);
-                }
-                outbox.stats.entries_combined += slots as u64;
-                parts.push((part, set.into(), None));
-                (self.parts, cost) = (number + 1, cost + slots + PART_COST);
+    /// Sends the slots of each part as they lie, and replaces each with its number among those sent. Gives the set of these.
+    fn send_lists(
+        &mut self,
+        context: &Context,
+        (tools, stager): (&mut Tools, &mut Stager),
+        open: &mut Open,
+    ) -> Box<[u64]> {
+        let mut slots = Vec::new();
+        open.tile
+            .extents
+            .iter()
+            .for_each(|&it| slots.extend(stager.entries(it).iter().map(|entry| entry.slot)));
+        let (mut sent, mut numbers, mut count) = (vec![0; slots.len() + 1], vec![0; slots.len()], 0);
+        for &way @ (part, _) in &self.ways {
+            let (first, base) = (count, (part.base() - open.tile.turn.position) as u16);
+            for (slot, number) in slots.iter().zip(&mut numbers) {
+                sent[count] = slot.wrapping_sub(base);
+                let is_inside = sent[count].wrapping_sub(part.slots().start as u16) < part.width;
+                *number = select_unpredictable(is_inside, count as u16, *number);
+                count += usize::from(is_inside);
             }
+            let set = tools.sets.list(&sent[first..count]);
+            open.send((context, &mut tools.outbox), (self.parts, way), (set, count - first));
         }
-        self.bits.fill(0);
-        self.cost += cost;
-        let lacking = parts.len();
-        match (Open { tile, parts, lacking, cost }) {
-            open @ Open { lacking: 0, .. } => self.answered.push_back(open),
-            open => _ = self.open.insert(first, open),
+        let mut numbers = numbers.into_iter();
+        for &extent in &open.tile.extents {
+            stager
+                .entries(extent)
+                .iter_mut()
+                .zip(&mut numbers)
+                .for_each(|(entry, number)| entry.slot = number);
         }
-        lacking
+        vec![u64::MAX; count.div_ceil(64)].into()
+    }
+
+    /// Sends the marked slots of each part, and gives them all.
+    fn send_marked(&mut self, context: &Context, tools: &mut Tools, open: &mut Open) -> Box<[u64]> {
+        for &way @ (part, _) in &self.ways {
+            let first = (part.base() - open.tile.turn.position) as usize / 64;
+            let mut bits = self.bits[first..][..part.words()].to_vec();
+            part.trim(&mut bits);
+            let set = tools.sets.encode(&bits, false);
+            open.send((context, &mut tools.outbox), (self.parts, way), (set, wire::count(&bits)));
+        }
+        self.bits.iter_mut().map(std::mem::take).collect()
     }
 
     /// The values of a part have come. [`end_message`](Self::end_message) must follow.
@@ -205,27 +256,32 @@ impl Asker {
     /// Writes one quantum of answered entries to the output. True if there were any.
     pub fn write(
         &mut self,
-        context: &Context,
         (stager, output): (&mut Stager, &mut [u8]),
         tools: &mut Tools,
     ) -> Result<bool, Malformed> {
-        let (mut effort, size) = (0, context.spec.ty.bytes());
+        let mut effort = 0;
         while effort < 2 * QUANTUM
-            && let Some(Open { tile, parts, cost, .. }) = self.answered.front_mut()
+            && let Some(Open { tile, bits, parts, cost, .. }) = self.answered.front_mut()
         {
-            self.table.resize(context.routes.tiling.slots() * size, 0);
             stager.prefetch(&tile.extents[tile.read..]);
-            for (part, set, values) in parts.drain(..) {
-                let (values, slots) = (values.unwrap_or_default(), tools.sets.decode(part, &set)?);
-                let table = &mut self.table[(part.base() - tile.turn.position) as usize * size..];
-                tools.answers.spread(&values, slots, table)?;
-                effort += 64;
+            if !parts.is_empty() {
+                let answers =
+                    parts.drain(..).map(|(count, it)| tools.answers.values(&it.unwrap_or_default(), count));
+                let mut values = answers.collect::<Result<Vec<_>, _>>()?;
+                self.values = if values.len() == 1 { values.remove(0) } else { values.concat().into() };
+                // They have waited in a queue, and are read in no order.
+                (0..self.values.len()).step_by(64).for_each(|at| prefetch(self.values.as_ptr(), at));
+                self.ranks.bits[..bits.len()].copy_from_slice(bits);
+                at_full_speed(
+                    #[inline(always)]
+                    || self.ranks.count(64 * bits.len()),
+                );
             }
             while tile.read < tile.extents.len() && effort < 2 * QUANTUM {
                 let extent = tile.extents[tile.read];
                 (tile.read, effort) = (tile.read + 1, effort + 16 + extent.len as usize);
                 stager.prefetch(&tile.extents[tile.read..]);
-                stager.answer(extent, &self.table, output);
+                stager.answer(extent, (&self.ranks, &self.values), output);
             }
             if tile.read == tile.extents.len() {
                 self.cost -= *cost;
@@ -245,11 +301,28 @@ impl Asker {
 
     /// With the room that it keeps for answers.
     pub fn bytes(&self) -> usize {
-        self.cost * size_of::<Entry>() + self.table.len() + self.staged.len() * size_of::<Tile>()
+        self.cost * size_of::<Entry>() + self.values.len() + self.staged.len() * size_of::<Tile>()
+    }
+}
+
+/// The parts of the tile at position `start`, each with its answerer.
+///
+/// An owner on this host is asked directly, whatever the plan: that costs no link anything.
+fn find_ways(context: &Context, start: u64, ways: &mut Vec<(Part, Rank)>) {
+    let (tiling, (owner, offset)) = (&context.routes.tiling, context.routes.tiling.place(start));
+    let whole = start..start + (tiling.slots() as u64).min(tiling.layout().values_of(owner) - offset);
+    let near = context.is_near(owner).then_some((whole, owner));
+    let buckets = context.routes.buckets(start).take_while(|_| !context.is_near(owner));
+    ways.clear();
+    for (positions, answerer) in
+        buckets.map(|it| (it.position..it.position + it.width as u64, it.merger)).chain(near)
+    {
+        ways.extend(Part::all(context, positions).map(|part| (part, answerer)));
     }
 }
 
 /// Sets the bits of the entries' slots. Shared memory is never trusted with an index, not even our own.
+#[inline(always)]
 fn mark(bits: &mut [u64], entries: &[Entry]) {
     let mask = bits.len() - 1;
     let mut set = |&Entry { slot, .. }: &Entry| bits[usize::from(slot / 64) & mask] |= 1 << (slot % 64);

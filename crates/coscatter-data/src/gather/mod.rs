@@ -1,7 +1,7 @@
 //! A gather: the scatter backwards, after Shankar and Ranka's random access read.
 //!
-//! A source partitions its indices by tile, as it does writes, each with its place in the output. For each tile it sends its distinct
-//! slots to the *aggregators* of its host, which unite them, so that a host asks once for a cell. The bucket's merger *answers* with
+//! A source partitions its indices by tile, as it does writes, each with its place in the output. For each tile it sends its
+//! slots to the *aggregators* of its host, which unite them, so that a slow link carries a cell once. The bucket's merger *answers* with
 //! values alone: it is the owner, or for a range that the plan has moved an *intermediate*, which gets each value from the owner once.
 //! The values go back the way that the slots came.
 //!
@@ -203,7 +203,7 @@ impl Gather {
                 Record::Answer(ticket) => match (ticket, self.pieces.end((from, ticket), data)) {
                     (Ticket::Source(number), values) => self.asker.answered(number, values)?,
                     (Ticket::Aggregator(number), values) => {
-                        self.aggregator.answered(context, tools, number, &values)?
+                        self.aggregator.answered(tools, number, &values)?
                     }
                     (Ticket::Intermediate(number), values) => {
                         self.answerer.fetched(context, tools, number, &values)?
@@ -224,7 +224,7 @@ impl Gather {
         let mut worked =
             answerer.work(context, (tools, arrays.as_ref().map(|arrays| arrays.block().bytes())))?;
         if let Some(arrays) = arrays.as_deref_mut() {
-            worked |= asker.write(context, (stager, arrays.output().bytes()), tools)?;
+            worked |= asker.write((stager, arrays.output().bytes()), tools)?;
             let (has_staged, lot) = stager.work((context, conditions), arrays, &mut tools.outbox.stats)?;
             lot.into_iter().try_for_each(|lot| asker.take_lot(context, lot))?;
             worked |= has_staged;

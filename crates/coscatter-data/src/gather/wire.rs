@@ -1,6 +1,6 @@
 //! The records of a gather, and the forms in which sets of slots and their values travel.
 //!
-//! A set is a list or a bitmap, whichever is shorter. Values come without slots, in the order of their set. For a slow link
+//! A set is a list or a bitmap, whichever is shorter. A list may have any order, and repeats. Values come without slots, in the order of their set. For a slow link
 //! both are coded as runs are. The first byte of a record's data names its form.
 
 use crate::combine::{Run, list_slots};
@@ -170,6 +170,11 @@ pub(super) fn count(bits: &[u64]) -> usize {
     )
 }
 
+/// Whether a list of so many slots is shorter than the bitmap of their part. So few seldom repeat, and do not repay a scan of that.
+pub(super) fn is_few(part: Part, slots: usize) -> bool {
+    2 * slots < 8 * part.words()
+}
+
 impl Sets {
     /// It is never more than a byte longer than the bitmap.
     pub fn encode(&mut self, bits: &[u64], is_for_slow_link: bool) -> &[u8] {
@@ -191,12 +196,29 @@ impl Sets {
         }
         if is_sparse {
             self.bytes.push(PLAIN);
-            self.bytes.extend(self.run.slots.iter().flat_map(|&slot| (slot as u16).to_le_bytes()));
+            self.bytes.extend(self.run.slots.iter().flat_map(|&slot| (slot as u16).to_ne_bytes()));
         } else {
             self.bytes.push(BITMAP);
             self.bytes.extend_from_slice(bytemuck::cast_slice(bits));
         }
         &self.bytes
+    }
+
+    /// Some slots as they come. They must be [few](is_few).
+    pub fn list(&mut self, slots: &[u16]) -> &[u8] {
+        self.bytes.clear();
+        self.bytes.push(PLAIN);
+        self.bytes.extend_from_slice(bytemuck::cast_slice(slots));
+        &self.bytes
+    }
+
+    /// One set after the other, if all are lists, and few together.
+    pub fn join<'a>(&mut self, part: Part, sets: impl Iterator<Item = &'a [u8]>) -> Option<&[u8]> {
+        self.list(&[]);
+        for set in sets {
+            self.bytes.extend_from_slice(set.strip_prefix(&[PLAIN])?);
+        }
+        is_few(part, self.bytes.len() / 2).then_some(&self.bytes)
     }
 
     /// The slots of a set. Each lies before the end of `part`.
@@ -205,7 +227,7 @@ impl Sets {
         match data {
             _ if data.len() > 1 + 8 * part.words() => return Err(Malformed("a set is longer than its part")),
             [PLAIN, slots @ ..] => {
-                let slots = slots.as_chunks().0.iter().map(|&slot| u32::from(u16::from_le_bytes(slot)));
+                let slots = slots.as_chunks().0.iter().map(|&slot| u32::from(u16::from_ne_bytes(slot)));
                 self.run.slots.extend(slots)
             }
             [BITMAP, words @ ..] => {
@@ -217,9 +239,10 @@ impl Sets {
             _ => return Err(Malformed("a set of no known form")),
         }
         let (slots, end) = (&self.run.slots, part.slots().end as u32);
+        let unsure = if data[0] == BITMAP { &slots[slots.len().saturating_sub(1)..] } else { slots };
         let is_beyond = at_full_speed(
             #[inline(always)]
-            || slots.iter().fold(false, |any, &slot| any | (slot >= end)),
+            || unsure.iter().fold(false, |any, &slot| any | (slot >= end)),
         );
         if is_beyond { Err(Malformed("a slot lies beyond its part")) } else { Ok(slots) }
     }
@@ -237,7 +260,7 @@ impl Sets {
     }
 }
 
-/// Moves values between tables, which have one for each slot, and answers. It knows only their size, so every bit survives.
+/// Makes answers from tables of values, and reads them. It knows only their size, so every bit survives.
 pub(super) struct Answers {
     ty: Type,
     run: Run,
@@ -250,16 +273,33 @@ impl Answers {
         Answers { ty, run: Run::default(), plain: Vec::new(), coded: Vec::new() }
     }
 
-    /// The values of `slots`, which lie in the table.
-    pub fn pick(&mut self, table: &[u8], slots: &[u32], is_for_slow_link: bool) -> &[u8] {
-        fn pick<const BYTES: usize>(table: &[u8], slots: &[u32], values: &mut [u8]) {
+    /// The values of `slots`, whose `place`s lie in the table.
+    pub fn pick(
+        &mut self,
+        table: &[u8],
+        (slots, place): (&[u32], impl FnMut(u32) -> usize),
+        is_for_slow_link: bool,
+    ) -> &[u8] {
+        fn pick<const BYTES: usize>(
+            table: &[u8],
+            slots: &[u32],
+            mut place: impl FnMut(u32) -> usize,
+            values: &mut [u8],
+        ) {
             let (table, values) = (table.as_chunks::<BYTES>().0, values.as_chunks_mut().0);
-            values.iter_mut().zip(slots).for_each(|(value, &slot)| *value = table[slot as usize]);
+            at_full_speed(
+                #[inline(always)]
+                move || {
+                    for (value, &slot) in values.iter_mut().zip(slots) {
+                        *value = table[place(slot)];
+                    }
+                },
+            );
         }
         let (size, length) = (self.ty.bytes(), 1 + slots.len() * self.ty.bytes());
         self.plain.resize(self.plain.len().max(length), 0);
         self.plain[0] = PLAIN;
-        (if size == 8 { pick::<8> } else { pick::<4> })(table, slots, &mut self.plain[1..]);
+        (if size == 8 { pick::<8> } else { pick::<4> })(table, slots, place, &mut self.plain[1..]);
         let plain = &self.plain[..length];
         // A short float has too few spare bits.
         if !is_for_slow_link || slots.len() < FEWEST_CODED || self.ty == Type::F32 {
@@ -280,31 +320,22 @@ impl Answers {
         if self.coded.len() < length { &self.coded } else { plain }
     }
 
-    /// Writes the values of an answer to their `slots`, which lie in the table.
-    pub fn spread(&mut self, data: &[u8], slots: &[u32], table: &mut [u8]) -> Result<(), Malformed> {
-        fn spread<const BYTES: usize>(values: &[u8], slots: &[u32], table: &mut [u8]) {
-            let (table, values) = (table.as_chunks_mut::<BYTES>().0, values.as_chunks().0);
-            values.iter().zip(slots).for_each(|(&value, &slot)| table[slot as usize] = value);
-        }
+    /// The values of an answer, which must be `count`.
+    pub fn values(&mut self, data: &Bytes, count: usize) -> Result<Bytes, Malformed> {
         let size = self.ty.bytes();
-        let values = match data {
-            [PLAIN, values @ ..] => values,
-            [CODED, run @ ..] if run.len() < slots.len() * size => {
+        let values = match &data[..] {
+            [PLAIN, ..] => data.slice(1..),
+            [CODED, run @ ..] if run.len() < count * size => {
                 self.run.decode(self.ty, run)?;
-                self.coded.clear();
                 match size {
-                    8 => self.coded.extend_from_slice(bytemuck::cast_slice(&self.run.words)),
-                    _ => self.coded.extend(self.run.words.iter().flat_map(|&it| (it as u32).to_ne_bytes())),
+                    8 => Bytes::copy_from_slice(bytemuck::cast_slice(&self.run.words)),
+                    _ => self.run.words.iter().flat_map(|&it| (it as u32).to_ne_bytes()).collect(),
                 }
-                &self.coded
             }
             _ => return Err(Malformed("an answer of no known form")),
         };
-        if values.len() != slots.len() * size {
-            return Err(Malformed("an answer with more or fewer values than were asked for"));
-        }
-        (if size == 8 { spread::<8> } else { spread::<4> })(values, slots, table);
-        Ok(())
+        let is_whole = values.len() == count * size;
+        is_whole.then_some(values).ok_or(Malformed("an answer with more or fewer values than were asked for"))
     }
 }
 

@@ -8,7 +8,7 @@
 
 use super::pool::Pool;
 use super::radix::{Buffer, PARTITION_BYTES, Radix};
-use crate::combine::Entry;
+use crate::combine::{Entry, Ranks};
 use crate::flow::context::QUANTUM;
 use crate::flow::message::Extent;
 use crate::plan::Tiling;
@@ -43,12 +43,23 @@ pub(super) struct Output {
     written: usize,
 }
 
-/// A slot's value, as a word. Shared memory is never trusted with an index, not even our own.
-#[inline(always)]
-fn word<const BYTES: usize>(table: &[[u8; BYTES]], slot: u16) -> u64 {
-    let mut bytes = [0; 8];
-    bytes[..BYTES].copy_from_slice(&table[usize::from(slot) & (table.len() - 1)]);
-    u64::from_ne_bytes(bytes)
+/// The slots of a tile, and their values.
+#[derive(Clone, Copy)]
+struct Answer<'a, const BYTES: usize>(&'a Ranks, &'a [[u8; BYTES]]);
+
+impl<const BYTES: usize> Answer<'_, BYTES> {
+    /// Shared memory is never trusted with an index, not even our own.
+    #[inline(always)]
+    fn value(self, slot: u16) -> [u8; BYTES] {
+        self.1.get(self.0.rank(slot)).map_or([0; BYTES], |&value| value)
+    }
+
+    #[inline(always)]
+    fn word(self, slot: u16) -> u64 {
+        let mut bytes = [0; 8];
+        bytes[..BYTES].copy_from_slice(&self.value(slot));
+        u64::from_ne_bytes(bytes)
+    }
 }
 
 impl Output {
@@ -67,45 +78,55 @@ impl Output {
         Output { radix: Some(radix), runs: vec![Vec::new(); tiles], most_listed, ..Output::default() }
     }
 
-    /// Gives some entries their values from their tile's table, and frees them once those are in the output.
+    /// Gives some entries their values from their tile's answer, and frees them once those are in the output.
     pub fn put<const BYTES: usize>(
         &mut self,
         pool: &mut Pool,
         extent: Extent,
-        table: &[u8],
+        (slots, values): (&Ranks, &[u8]),
         output: &mut [u8],
     ) {
-        let (table, output) = (table.as_chunks::<BYTES>().0, output.as_chunks_mut::<BYTES>().0);
+        let (answer, output) =
+            (Answer::<BYTES>(slots, values.as_chunks().0), output.as_chunks_mut::<BYTES>().0);
         let (entries, last, mut rest) = (pool.entries(extent), output.len() - 1, extent);
         let (count, reach) =
             (entries.len() as u64, entries[entries.len() - 1].word.wrapping_sub(entries[0].word));
         if let Some(radix) = self.radix.as_mut().filter(|_| reach >= SPARSEST as u64 * count) {
             if reach >> SHIFT < count / SHORTEST_RUN as u64 && self.listed < self.most_listed {
-                return self.list_runs(entries, extent, table);
+                return at_full_speed(
+                    #[inline(always)]
+                    move || self.list_runs(entries, extent, answer),
+                );
             }
-            rest = partition(radix, pool, (extent, last), table);
+            rest = partition(radix, pool, (extent, last), answer);
         }
         let entries = pool.entries(rest);
         entries.iter().take(AHEAD).for_each(|entry| prefetch(output.as_ptr(), entry.word as usize));
-        for (at, &Entry { slot, word }) in entries.iter().enumerate() {
-            entries.get(at + AHEAD).inspect(|later| prefetch(output.as_ptr(), later.word as usize));
-            output[last.min(word as usize)] = table[usize::from(slot) & (table.len() - 1)];
-        }
+        at_full_speed(
+            #[inline(always)]
+            move || {
+                for (at, &Entry { slot, word }) in entries.iter().enumerate() {
+                    entries.get(at + AHEAD).inspect(|later| prefetch(output.as_ptr(), later.word as usize));
+                    output[last.min(word as usize)] = answer.value(slot);
+                }
+            },
+        );
         pool.release(extent);
     }
 
+    #[inline(always)]
     fn list_runs<const BYTES: usize>(
         &mut self,
         entries: &mut [Entry],
         mut extent: Extent,
-        table: &[[u8; BYTES]],
+        answer: Answer<BYTES>,
     ) {
         let (mut at, last) = (0, self.runs.len() - 1);
         while at < entries.len() {
             let (tile, first) = (entries[at].word >> SHIFT, at);
             while let Some(entry) = entries.get_mut(at).filter(|entry| entry.word >> SHIFT == tile) {
                 prefetch(entry, 2 * BATCH);
-                *entry = Entry { slot: entry.word as u16, word: word(table, entry.slot) };
+                *entry = Entry { slot: entry.word as u16, word: answer.word(entry.slot) };
                 at += 1;
             }
             self.runs[last.min(tile as usize)].push(extent.split_off((at - first) as u32));
@@ -162,7 +183,7 @@ fn partition<const BYTES: usize>(
     radix: &mut Radix,
     pool: &mut Pool,
     (mut extent, last): (Extent, usize),
-    table: &[[u8; BYTES]],
+    answer: Answer<BYTES>,
 ) -> Extent {
     at_full_speed(
         #[inline(always)]
@@ -173,7 +194,7 @@ fn partition<const BYTES: usize>(
                 let entries = &pool.entries(extent)[..count];
                 (0..count).step_by(LINE).for_each(|at| prefetch(entries.as_ptr(), at + 2 * BATCH));
                 for ((place, value), entry) in places.iter_mut().zip(&mut words).zip(entries) {
-                    (*place, *value) = (entry.word.min(last as u64), word(table, entry.slot));
+                    (*place, *value) = (entry.word.min(last as u64), answer.word(entry.slot));
                 }
                 let taken = radix.put(pool, &places[..count], &words[..count]);
                 extent.split_off(taken as u32);
@@ -192,6 +213,8 @@ fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_
     let (durability, policy) = Default::default();
     let job_config = JobConfig { size: 1, budget_bytes: 16 << 20, durability, keep: 2, policy };
     let (values, table) = (PAGE * PAGES, Vec::from_iter((0..64).map(|slot| 1000 + slot as u32)));
+    let mut slots = bytemuck::zeroed_box::<Ranks>();
+    slots.bits[0] = u64::MAX;
     // A page's places are next to each other, a few apart, or all over the output. The first pages have one kind, and the rest another.
     for (strides, first_pages, free_pages) in [
         ([1, PAGES], 10, 9),
@@ -217,7 +240,7 @@ fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_
             output.put::<4>(
                 &mut pool,
                 page,
-                bytemuck::cast_slice(&table),
+                (&slots, bytemuck::cast_slice(&table)),
                 bytemuck::cast_slice_mut(&mut written),
             );
         }

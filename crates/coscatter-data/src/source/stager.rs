@@ -12,7 +12,7 @@ use super::passes::Staged;
 use super::pool::Pool;
 use super::sieve::Sieve;
 use super::{Kept, Partitioner, SourceReport};
-use crate::combine::{Accumulator, Entry};
+use crate::combine::{Accumulator, Entry, Ranks};
 use crate::flow::conditions::Conditions;
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
@@ -165,7 +165,7 @@ impl Stager {
         self.neighbourhood.adopt(fan_in);
     }
 
-    pub fn entries(&mut self, extent: Extent) -> &[Entry] {
+    pub fn entries(&mut self, extent: Extent) -> &mut [Entry] {
         self.pool.entries(extent)
     }
 
@@ -174,11 +174,11 @@ impl Stager {
         extents.first().inspect(|&&extent| Accumulator::prefetch(self.pool.entries(extent)));
     }
 
-    /// Gives some entries their values from their tile's table, and frees them.
-    pub fn answer(&mut self, extent: Extent, table: &[u8], output: &mut [u8]) {
+    /// Gives some entries their values from their tile's slots and answer, and frees them.
+    pub fn answer(&mut self, extent: Extent, answer: (&Ranks, &[u8]), output: &mut [u8]) {
         let put = if self.value_bytes == 8 { Output::put::<8> } else { Output::put::<4> };
         self.pool.pattern_version(extent);
-        put(&mut self.output, &mut self.pool, extent, table, output);
+        put(&mut self.output, &mut self.pool, extent, answer, output);
     }
 
     /// Whether all that it has staged is in the output.

@@ -97,10 +97,10 @@ fn an_output_larger_than_the_cache_is_right_in_one_pass_and_in_several() {
 }
 
 #[test]
-fn a_host_asks_once_for_each_distinct_cell_of_other_hosts_however_many_passes_that_takes() {
+fn on_a_slow_link_a_host_asks_once_for_each_distinct_cell_of_other_hosts_however_many_passes_that_takes() {
     for (seed, aim) in (0..).zip([USUAL.aim, storm, zipf, halo]) {
-        for reads in [USUAL.reads, |rank| 20_000 + 8000 * u64::from(rank)] {
-            let job = Job { aim, reads, seed, policy: Policy::Direct, ..USUAL };
+        for reads in [USUAL.reads, |_| 900, |rank| 20_000 + 8000 * u64::from(rank)] {
+            let job = Job { aim, reads, seed, policy: Policy::Direct, link_is_fast: Some(false), ..USUAL };
             let (stats, distinct) = (job.run(), job.distinct_cells());
             let is_streamed = total(&stats, |it| it.entries_streamed) > 0;
             assert!(!is_streamed || seed == 2, "only zipf's first sweep exceeds the pool");
