@@ -1,7 +1,7 @@
 //! Exact float sums. journal/exact-sums.md says why they are kept this way.
 //!
 //! A slot is two integer `limbs`, under a scale that the table takes from its first terms. The few terms that do not fit
-//! are listed. If many do not, the table turns into `planes` of digits, in the same memory and more, until it is emptied.
+//! are listed. If many do not, all are while the list has room. Then the table turns into `planes` of digits, in the same memory and more, until it is emptied.
 //!
 //! Invariant: a slot's sum is exactly its limbs or digits, plus its terms in the list, plus its infinities.
 
@@ -15,7 +15,7 @@ pub(super) mod x86;
 use super::element::Element;
 use super::run::Run;
 use super::table::{Dense, NoMemory, Table, zeroed};
-use super::touched::{Touched, mark, ones};
+use super::touched::{Touched, count_ones, mark, ones};
 use super::writes::{Writes, slot_mask};
 use coscatter_base::Type;
 use coscatter_os::Allowance;
@@ -30,7 +30,7 @@ const SLOTS_A_MARKED_WRITE: usize = 8;
 const SLOTS_A_LISTED_TERM: usize = 4;
 /// Once one term in so many is listed, planes are cheaper than sorting the list.
 const WIDENING_RATIO: usize = 32;
-/// A slot's share of the list, and its bits in three bitmaps, rounded up.
+/// A slot's share of the list, and its bits in five bitmaps, rounded up.
 pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
@@ -40,7 +40,7 @@ pub(super) fn slot_bytes(span_bits: u32) -> usize {
 }
 
 /// A finite term that is in neither limbs nor planes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, packed)]
 struct Listed {
     slot: u32,
@@ -55,10 +55,12 @@ pub(super) struct ExactSum {
     /// While they are closed, their memory holds the limbs.
     planes: Planes,
     list: Vec<Listed>,
+    /// Whether it has all finite terms, and the limbs are zero.
+    is_listed: bool,
     /// How many writes it has had, at least.
     writes: usize,
     touched: Touched,
-    /// Whether `touched` is complete. With planes it always is.
+    /// Whether `touched` is complete. Only with limbs it may not be.
     is_marked: bool,
     /// For each 64 slots, those that have had +∞ and those that have had -∞. A NaN is both. Empty until one comes.
     infinities: Vec<[u64; 2]>,
@@ -75,6 +77,7 @@ impl ExactSum {
             scale: None,
             planes: Planes::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>())?,
             list,
+            is_listed: false,
             writes: 0,
             touched: Touched::new(slots)?,
             is_marked: true,
@@ -138,13 +141,11 @@ impl ExactSum {
         at_full_speed(
             #[inline(always)]
             || {
-                let mut rest = writes;
+                let (mut rest, mut left) = (writes, Vec::new());
                 while rest.len() > 0 {
                     let (batch, later) = rest.split_at(rest.len().min(planes::BATCH));
-                    (0..planes::BATCH).step_by(6).for_each(|at| later.fetch(2 * planes::BATCH + at));
-                    for (slot, word) in
-                        ones(self.planes.add_batch(batch, self.touched.words())).map(|at| batch.get(at))
-                    {
+                    self.planes.add_batch(batch, self.touched.words(), &mut left);
+                    for (slot, word) in left.drain(..) {
                         self.set_aside(slot & (self.planes.slots() - 1), word)?;
                     }
                     rest = later;
@@ -152,6 +153,27 @@ impl ExactSum {
                 Ok(writes.len())
             },
         )
+    }
+
+    /// Adds all the writes to the list, which has room for them. Most are their slot's only term, and so their own sum.
+    fn add_to_list(&mut self, writes: impl Writes) -> Result<usize, NoMemory> {
+        for (slot, word) in (0..writes.len()).map(|at| writes.get(at)) {
+            let slot = slot & (self.planes.slots() - 1);
+            mark(self.touched.words(), slot);
+            match is_special(word) {
+                true => self.set_aside(slot, word)?,
+                false => self.list.push(Listed { slot: slot as u32, word }),
+            }
+        }
+        Ok(writes.len())
+    }
+
+    fn has_limbs(&self) -> bool {
+        !self.planes.is_open() && !self.is_listed
+    }
+
+    fn list_room(&self) -> usize {
+        self.planes.slots() / SLOTS_A_LISTED_TERM
     }
 
     /// Adds any term, the slow way.
@@ -167,9 +189,9 @@ impl ExactSum {
             *negative |= u64::from(term != f64::INFINITY) << (slot % 64);
             return Ok(());
         }
-        let most = (self.writes.max(slots / SLOTS_A_MARKED_WRITE) / WIDENING_RATIO)
-            .clamp(2, slots / SLOTS_A_LISTED_TERM);
-        if self.list.len() >= most && self.planes.can_open() {
+        if self.list.len() >= (self.writes / WIDENING_RATIO).clamp(16, self.list_room())
+            && self.planes.can_open()
+        {
             self.widen()?;
         }
         if !self.planes.is_open() || !self.planes.add(slot, word) {
@@ -183,20 +205,29 @@ impl ExactSum {
         Ok(())
     }
 
-    /// Turns the limbs into planes.
+    /// Moves the limbs into the list, if that has room for all writes so far. If not, moves both into planes.
     #[cold]
     fn widen(&mut self) -> Result<(), NoMemory> {
         self.mark_all();
-        let (scale, groups) = (self.scale(), self.planes.slots() / 64);
+        let (scale, groups) = (self.scale(), if self.is_listed { 0 } else { self.planes.slots() / 64 });
         let parts = |limbs| <[f64; 2]>::from(scale.nearest(limbs)).map(f64::to_bits);
-        for (nth, &touched) in self.touched.words().iter().enumerate() {
-            for bit in ones(touched) {
-                parts(self.planes.limbs()[64 * nth + bit])
-                    .into_iter()
-                    .for_each(|word| self.planes.expect(word));
+        let listed = self.list.len() + 2 * count_ones(&self.touched.words()[..groups]);
+        self.is_listed = !self.is_listed && listed.max(self.writes) < self.list_room();
+        for (nth, &touched) in self.touched.words()[..groups].iter().enumerate() {
+            for slot in ones(touched).map(|bit| 64 * nth + bit) {
+                if self.is_listed {
+                    let words = parts(std::mem::take(&mut self.planes.limbs()[slot]));
+                    let words = &words[..1 + usize::from(words[1] << 1 != 0)];
+                    self.list.extend(words.iter().map(|&word| Listed { slot: slot as u32, word }));
+                } else {
+                    parts(self.planes.limbs()[slot]).into_iter().for_each(|word| self.planes.expect(word));
+                }
             }
         }
-        self.list.iter().for_each(|term| self.planes.expect(term.word));
+        if self.is_listed {
+            return Ok(());
+        }
+        self.list.iter().take(planes::BATCH).for_each(|term| self.planes.expect(term.word));
         self.planes.open()?;
         let (mut slots, mut words) = ([[0; 2]; 64], [[0; 2]; 64]);
         for nth in (0..groups).rev() {
@@ -208,7 +239,13 @@ impl ExactSum {
             let count = touched.count_ones() as usize;
             self.add_to_planes((slots[..count].as_flattened(), words[..count].as_flattened()))?;
         }
-        self.list.retain(|term| !self.planes.add(term.slot as usize, term.word));
+        for end in (1..=self.list.len()).rev().step_by(128) {
+            let (slots, words, count) = (slots.as_flattened_mut(), words.as_flattened_mut(), end.min(128));
+            for at in 0..count {
+                Listed { slot: slots[at], word: words[at] } = self.list.swap_remove(end - 1 - at);
+            }
+            self.add_to_planes((&slots[..count], &words[..count]))?;
+        }
         Ok(())
     }
 
@@ -230,14 +267,15 @@ impl ExactSum {
     /// Begins again, once every limb, digit and mark is zero.
     fn reset(&mut self) {
         self.planes.close();
+        self.is_listed = false;
         self.list.clear();
-        self.list.shrink_to(self.planes.slots() / SLOTS_A_LISTED_TERM);
+        self.list.shrink_to(self.list_room());
         (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
     }
 
     /// Whether its slots are limbs of that scale, which it takes if it has none yet.
     pub(super) fn takes_scale(&mut self, scale: Scale) -> bool {
-        !self.planes.is_open() && *self.scale.get_or_insert(scale) == scale
+        self.has_limbs() && *self.scale.get_or_insert(scale) == scale
     }
 }
 
@@ -250,15 +288,22 @@ impl Table for ExactSum {
     fn add(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
         writes.fetch_start();
         self.writes = self.writes.saturating_add(writes.len());
-        self.is_marked &= self.planes.is_open() || self.writes <= self.planes.slots() / SLOTS_A_MARKED_WRITE;
+        self.is_marked &= !self.has_limbs() || self.writes <= self.planes.slots() / SLOTS_A_MARKED_WRITE;
         if self.scale.is_none() {
             // From all over, since the first of a sorted run may be the hottest cells.
             let spread = (0..writes.len()).step_by(writes.len() / limbs::SAMPLE + 1);
             self.scale = Scale::of(spread.chain(0..writes.len()).map(|at| writes.get(at).1));
         }
         while writes.len() > 0 {
-            let count =
-                if self.planes.is_open() { self.add_to_planes(writes) } else { self.add_to_limbs(writes) };
+            let count = if self.planes.is_open() {
+                self.add_to_planes(writes)
+            } else if self.is_listed && self.list.len() + writes.len() > self.list_room() {
+                self.widen().map(|()| 0)
+            } else if self.is_listed {
+                self.add_to_list(writes)
+            } else {
+                self.add_to_limbs(writes)
+            };
             writes = writes.split_at(count?).1;
         }
         Ok(())

@@ -1,14 +1,14 @@
 //! How sums leave their table: drained as a main word and remainders, or rounded.
 //!
-//! Most are only limbs, and leave in bulk. One with listed terms is first gathered in a `Wide`.
+//! Most are only limbs, and leave in bulk. One with listed terms is first gathered in a `Wide`, unless it is a single term.
 
 use super::limbs::{self, Limbs};
-use super::wide::Wide;
 use super::{ExactSum, Listed};
 use crate::combine::element::{Element, NAN_WORD};
 use crate::combine::run::Run;
 use crate::combine::table::Dense;
 use crate::combine::touched::{ones, signs};
+use bytemuck::cast_slice_mut;
 use coscatter_base::Type;
 use coscatter_os::cpu::at_full_speed;
 use std::mem::take;
@@ -18,13 +18,12 @@ impl ExactSum {
     pub(super) fn drain_lowest(&mut self, max_entries: usize, run: &mut Run) -> bool {
         self.mark_all();
         self.touched.take(max_entries, &mut run.slots);
-        // Highest first, so that the next to leave is the last.
-        self.list.sort_unstable_by_key(|term| !term.slot);
+        self.sort_list();
         at_full_speed(
             #[inline(always)]
             || {
                 while let Some(&slot) = run.slots.get(run.words.len()) {
-                    let has_drained = !self.planes.is_open() && self.drain_limbs(max_entries, run);
+                    let has_drained = self.has_limbs() && self.drain_limbs(max_entries, run);
                     if !has_drained && !self.drain_one(slot, max_entries, run) {
                         break;
                     }
@@ -100,7 +99,7 @@ impl ExactSum {
         let mut give =
             |word| if run.words.len() == mains { run.words.push(word) } else { run.extra_words.push(word) };
         let others = self.list.iter().rposition(|term| term.slot != slot).map_or(0, |last| last + 1);
-        if let Some(word) = self.infinity(place) {
+        if let Some(word) = self.infinity(place).or(self.single(others..self.list.len())) {
             give(word);
         } else if self.ty == Type::F64 && !self.planes.is_open() && others == self.list.len() {
             // As in bulk, so that a sum has the same words wherever its run is cut.
@@ -115,7 +114,7 @@ impl ExactSum {
         let fits = run.words.len() + run.extra_words.len() <= max_entries;
         if fits {
             run.extra_slots.resize(run.extra_words.len(), slot);
-            if !self.planes.is_open() {
+            if self.has_limbs() {
                 self.planes.limbs()[place] = Limbs::default();
             }
             self.list.truncate(others);
@@ -147,7 +146,7 @@ impl ExactSum {
     fn gather(&mut self, slot: usize, listed: Range<usize>) {
         if self.planes.is_open() {
             self.planes.load(slot, &mut self.wide);
-        } else {
+        } else if !self.is_listed {
             self.scale()
                 .parts(self.planes.limbs()[slot])
                 .iter()
@@ -156,14 +155,48 @@ impl ExactSum {
         self.list[listed].iter().for_each(|term| self.wide.add(term.word));
     }
 
+    /// Sorts the list from the highest slot down, so that the next to leave is the last. Limbs that are not in use make room for a radix sort.
+    fn sort_list(&mut self) {
+        let (count, bits) = (self.list.len(), self.planes.slots().ilog2());
+        if !self.is_listed || count < 256 || self.list.is_sorted_by_key(|term| !term.slot) {
+            return self.list.sort_unstable_by_key(|term| !term.slot);
+        }
+        let room = &mut cast_slice_mut::<_, u8>(self.planes.limbs())[..count * size_of::<Listed>()];
+        let (mut from, mut to) = (&mut self.list[..], cast_slice_mut(room));
+        for shift in (0..bits.next_multiple_of(16)).step_by(8) {
+            let (mut next, digit) = ([0; 256], |term: &Listed| usize::from((!term.slot >> shift) as u8));
+            from.iter().for_each(|term| next[digit(term)] += 1);
+            next.iter_mut().fold(0, |start, next| start + std::mem::replace(next, start));
+            for term in &*from {
+                to[next[digit(term)]] = *term;
+                next[digit(term)] += 1;
+            }
+            std::mem::swap(&mut from, &mut to);
+        }
+        room.fill(0);
+    }
+
+    /// The word of a slot whose `listed` terms are all that it has, and are one value of the type.
+    #[inline(always)]
+    fn single(&self, listed: Range<usize>) -> Option<u64> {
+        let [Listed { word, .. }] = self.list[listed] else { return None };
+        // A sum of zeros has no sign.
+        let sum = f64::from_bits(word) + 0.0;
+        let is_value = sum.is_finite() && (self.ty != Type::F32 || f64::from(sum as f32) == sum);
+        (self.is_listed && is_value).then_some(sum.to_bits())
+    }
+
     /// Replaces the listed terms of each slot with the final word of that slot.
     fn round_listed(&mut self) {
-        self.list.sort_unstable_by_key(|term| term.slot);
+        self.sort_list();
         let (mut first, mut count) = (0, 0);
         while let Some(&Listed { slot, .. }) = self.list.get(first) {
             let end = first + self.list[first..].iter().take_while(|term| term.slot == slot).count();
-            self.gather(slot as usize, first..end);
-            self.list[count] = Listed { slot, word: self.wide.round(self.ty) };
+            let word = self.single(first..end).unwrap_or_else(|| {
+                self.gather(slot as usize, first..end);
+                self.wide.round(self.ty)
+            });
+            self.list[count] = Listed { slot, word };
             (first, count) = (end, count + 1);
         }
         self.list.truncate(count);
@@ -184,16 +217,19 @@ impl ExactSum {
         self.mark_all();
         self.round_listed();
         self.touched.take(usize::MAX, &mut run.slots);
+        if self.is_listed && self.infinities.is_empty() {
+            run.words.extend(self.list.iter().rev().map(|term| term.word));
+            return self.reset();
+        }
         run.words.resize(run.slots.len(), 0);
-        let (ty, scale, planes) = (self.ty, self.scale(), &mut self.planes);
+        let (ty, scale, planes, wide) = (self.ty, self.scale(), &mut self.planes, &mut self.wide);
         let (slots, words) = (&run.slots[..], &mut run.words[..]);
         at_full_speed(
             #[inline(always)]
             move || {
                 if planes.is_open() {
-                    let mut wide = Wide::ZERO;
-                    for (word, &slot) in words.iter_mut().zip(slots) {
-                        *word = planes.round(slot as usize, ty, &mut wide);
+                    for (words, slots) in words.chunks_mut(64).zip(slots.chunks(64)) {
+                        planes.round(slots, ty, wide, words);
                     }
                     return planes.clear_lowest(slots);
                 }
@@ -216,11 +252,12 @@ impl ExactSum {
         self.round_listed();
         let scale = self.scale();
         if self.planes.is_open() {
-            let (mut wide, mut words) = (Wide::ZERO, [0; 64]);
+            let (mut slots, mut rounded, mut words) = ([0; 64], [0; 64], [0; 64]);
             for (nth, &touched) in self.touched.words().iter().enumerate() {
-                for at in ones(touched) {
-                    words[at] = self.planes.round(64 * nth + at, T::TYPE, &mut wide);
-                }
+                let slots = &mut slots[..touched.count_ones() as usize];
+                slots.iter_mut().zip(ones(touched)).for_each(|(slot, at)| *slot = (64 * nth + at) as u32);
+                self.planes.round(slots, T::TYPE, &mut self.wide, &mut rounded);
+                slots.iter().zip(&rounded).for_each(|(&slot, &word)| words[slot as usize % 64] = word);
                 out.set(nth, touched, &mut words, |word| word);
                 self.planes.clear(64 * nth..64 * (nth + 1));
             }
@@ -228,7 +265,7 @@ impl ExactSum {
             for (nth, sums) in self.planes.limbs().as_chunks_mut().0.iter_mut().enumerate() {
                 out.set(
                     nth,
-                    limbs::touched(sums),
+                    limbs::touched(sums) | self.touched.words()[nth],
                     sums,
                     #[inline(always)]
                     |limbs| scale.round(limbs, T::TYPE),

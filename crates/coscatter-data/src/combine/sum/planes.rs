@@ -5,15 +5,18 @@
 
 use super::limbs::Limbs;
 use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Wide, digits_of, digits_of_normal, round_if_clear};
+use crate::combine::element::NAN_WORD;
 use crate::combine::table::{NoMemory, table};
 use crate::combine::touched::mark;
-use crate::combine::writes::Writes;
+use crate::combine::writes::{Write, Writes};
 use coscatter_base::Type;
 use coscatter_os::cpu::prefetch;
 use coscatter_os::memory::{Buffer, Mapping};
 use std::ops::Range;
 
-pub(super) const BATCH: usize = 64;
+pub(super) const BATCH: usize = 128;
+/// How many writes ahead their digits are fetched.
+const AHEAD: usize = 32;
 
 pub(super) struct Planes {
     slots: usize,
@@ -104,25 +107,23 @@ impl Planes {
         true
     }
 
-    /// Adds and marks up to [`BATCH`] writes. Returns a bit for each that it left for [`add`](Self::add).
+    /// Adds and marks up to [`BATCH`] writes. It leaves some in `left`, for [`add`](Self::add).
     ///
-    /// The planes outgrow the second-level cache, so all places are found and fetched before any is added to.
+    /// The planes outgrow the second-level cache, so all places are found before any is added to.
     #[inline(always)]
-    pub fn add_batch(&mut self, writes: impl Writes, touched: &mut [u64]) -> u64 {
+    pub fn add_batch(&mut self, writes: impl Writes, touched: &mut [u64], left: &mut Vec<Write>) {
         let (count, mask, memory) = (writes.len().min(BATCH), self.slots - 1, &mut self.memory[..]);
         let (stride, first, used) = (self.held.len(), self.held.start, self.used.clone());
-        let (mut words, mut indices, mut digits) = ([0; BATCH], [0; BATCH], [[0; BATCH]; 2]);
+        let (mut indices, mut digits) = ([0; BATCH + AHEAD], [[0; BATCH]; 2]);
         let touched = &mut touched[..=mask / 64];
         for at in 0..count {
             let (slot, word) = writes.get(at);
-            (indices[at], words[at]) = ((slot & mask) * stride, word);
-            let place = (word >> 52) as u32 % 2048 / DIGIT_BITS as u32;
-            prefetch(memory.as_ptr().wrapping_sub(first), indices[at] + place as usize);
+            (indices[at], digits[0][at]) = ((slot & mask) * stride, word as i64);
             mark(touched, slot & mask);
         }
         for at in 0..count {
-            let (place, [lower, upper]) = digits_of_normal(words[at]);
-            let (term, zero) = (f64::from_bits(words[at]), (used.start, 0, 0));
+            let (place, [lower, upper]) = digits_of_normal(digits[0][at] as u64);
+            let (term, zero) = (f64::from_bits(digits[0][at] as u64), (used.start, 0, 0));
             let (place, lower, upper) = if term == 0.0 { zero } else { (place, lower, upper) };
             let fits = (place as i64 >= used.start as i64) & (place as i64 + 1 < used.end as i64);
             let fits = fits & term.is_finite() & ((term.abs() >= f64::MIN_POSITIVE) | (term == 0.0));
@@ -130,18 +131,20 @@ impl Planes {
             indices[at] = if fits { indices[at] + place - first } else { memory.len() };
             (digits[0][at], digits[1][at]) = (lower, upper);
         }
-        let mut left = 0;
+        indices[..AHEAD].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
         for (at, &index) in indices[..count].iter().enumerate() {
+            prefetch(memory.as_ptr(), indices[at + AHEAD]);
+            prefetch(memory.as_ptr(), indices[at + AHEAD] + 1);
+            writes.fetch(2 * BATCH + at);
             if let Some([lower, upper]) = memory.get_mut(index..index + 2)
                 && let (Some(a), Some(b)) =
                     (lower.checked_add(digits[0][at]), upper.checked_add(digits[1][at]))
             {
                 (*lower, *upper) = (a, b);
             } else {
-                left |= 1 << at;
+                left.push(writes.get(at));
             }
         }
-        left
     }
 
     /// Adds a term that is not special, unless it needs a plane too many. Says whether it did.
@@ -184,16 +187,32 @@ impl Planes {
         wide.load(self.used.start, self.digits(slot));
     }
 
-    /// The word of a slot's sum, rounded once to the nearest value of `ty`. `wide` is scratch.
+    /// The `words` of up to 64 slots' sums, each rounded once to the nearest value of `ty`. `wide` is scratch.
+    ///
+    /// Finding their highest digits has a loop of its own, so that the rounding vectorises.
     #[inline(always)]
-    pub fn round(&self, slot: usize, ty: Type, wide: &mut Wide) -> u64 {
-        round_if_clear(self.used.start, self.digits(slot), ty).unwrap_or_else(
-            #[inline(always)]
-            || {
-                self.load(slot, wide);
-                wide.round(ty)
-            },
-        )
+    pub fn round(&self, slots: &[u32], ty: Type, wide: &mut Wide, words: &mut [u64]) {
+        let (mut tops, mut highest, count) = ([0; 64], [[0; 64]; 3], slots.len().min(64));
+        for at in 0..count {
+            let digits = self.digits(slots[at] as usize);
+            let nonzero = digits.iter().rfold(0u64, |bits, &digit| 2 * bits + u64::from(digit != 0));
+            let Some(top) = nonzero.checked_ilog2().map(|top| top as usize) else { continue };
+            for (below, highest) in highest.iter_mut().enumerate() {
+                highest[at] = digits[top.saturating_sub(below)] & -i64::from(top >= below);
+            }
+            tops[at] = (self.used.start + top) as u64;
+        }
+        let mut is_doubtful = false;
+        for (at, word) in words[..count].iter_mut().enumerate() {
+            *word = round_if_clear(tops[at], [highest[0][at], highest[1][at], highest[2][at]], ty);
+            is_doubtful |= *word == NAN_WORD;
+        }
+        for (word, &slot) in
+            words.iter_mut().zip(slots).take_while(|_| is_doubtful).filter(|it| *it.0 == NAN_WORD)
+        {
+            self.load(slot as usize, wide);
+            *word = wide.round(ty);
+        }
     }
 
     /// Where a slot's limbs or digits start.

@@ -57,34 +57,38 @@ fn digits_at(word: u64, magnitude: u64, bit: u64) -> (usize, [i64; 2]) {
     (place as usize, digits.map(|digit| (digit ^ sign) - sign))
 }
 
-/// Rounds the uncarried `digits` from `place` on by their highest three, unless that leaves any doubt (Ziv's test).
+/// Rounds uncarried digits by their highest three, from place `top` down. Gives a NaN if that leaves any doubt (Ziv's test).
 ///
 /// It does near a tie, where digits cancel, and at the ends of the range of doubles.
 #[inline(always)]
-pub(super) fn round_if_clear(place: usize, digits: &[i64], ty: Type) -> Option<u64> {
-    const fn power(exponent: isize) -> f64 {
+pub(super) fn round_if_clear(top: u64, [a, b, c]: [i64; 3], ty: Type) -> u64 {
+    const fn power(exponent: i64) -> f64 {
         f64::from_bits(((1023 + exponent) as u64) << 52)
     }
-    let (mut top, mut at) = (0, 0);
-    for &digit in digits {
-        (top, at) = (select(digit != 0, at, top), at + 1usize);
+    /// The nearest double, and what that lacks. AVX2 converts no integer of 64 bits.
+    #[inline(always)]
+    fn convert(digit: i64) -> (f64, f64) {
+        let high =
+            f64::from_bits(power(84).to_bits() | (digit as u64 ^ SIGN) >> 32) - (power(84) + power(63));
+        let low = f64::from_bits(power(52).to_bits() | u64::from(digit as u32)) - power(52);
+        (high + low, low - ((high + low) - high))
     }
-    let digit = |below: usize| digits.get(top.wrapping_sub(below)).copied().unwrap_or(0);
-    let (a, b, c) = (digit(0), digit(1), digit(2));
-    if (a.unsigned_abs() | b.unsigned_abs()) >> 62 != 0 || !(2..DIGITS - 2).contains(&(place + top)) {
-        return None;
-    }
-    // In units of `b`. Each of `a` and `b` is a double and what that lacks, and Knuth's TwoSum adds those doubles.
-    let (base, lacks) = (power(DIGIT_BITS as isize), |digit: i64| (digit - digit as f64 as i64) as f64);
-    let (first, second) = (a as f64 * base, b as f64);
+    // In units of `b`. Knuth's TwoSum adds the doubles of `a` and `b`.
+    let (base, (a, a_lacks), (second, b_lacks)) = (power(DIGIT_BITS as i64), convert(a), convert(b));
+    let first = a * base;
     let sum = first + second;
     let lost = (first - (sum - (sum - first))) + (second - (sum - first));
-    let rest = (lost + lacks(a) * base) + (lacks(b) + c as f64 / base);
+    let rest = (lost + a_lacks * base) + (b_lacks + convert(c).0 / base);
     // The terms of `rest` are 2^-52 of the doubles, and `c` is below 2^7. Lower digits come to less than 2^-48.
     let doubt = (first.abs() + second.abs()) * power(if ty == Type::F32 { -50 } else { -100 }) + power(-40);
-    let unit = power(((place + top - 1) * DIGIT_BITS) as isize - 1074);
+    let unit = power((top as i64 - 1) * DIGIT_BITS as i64 - 1074);
     let word = |sum: f64| if ty == Type::F32 { f64::from((sum * unit) as f32) } else { sum * unit }.to_bits();
-    Some(word(sum + (rest - doubt))).filter(|&least| least == word(sum + (rest + doubt)))
+    let least = word(sum + (rest - doubt));
+    select(
+        (least == word(sum + (rest + doubt))) & (2..DIGITS as i64 - 2).contains(&(top as i64)),
+        least,
+        NAN_WORD,
+    )
 }
 
 /// The word of the `f32` nearest to a sum, from the double next to it on zero's side.
@@ -239,7 +243,10 @@ fn rounding_by_the_highest_digits_agrees_with_rounding_by_all_and_mostly_suffice
         let (ty, place) = [(Type::F64, mix(!case) % 35), (Type::F32, 12 + mix(!case) % 6)][case as usize % 2];
         let mut wide = Wide::ZERO;
         wide.load(place as usize, &digits);
-        if let Some(word) = round_if_clear(place as usize, &digits, ty) {
+        let top = digits.iter().rposition(|&digit| digit != 0).unwrap_or(0);
+        let highest = [0, 1, 2].map(|below| top.checked_sub(below).map_or(0, |at| digits[at]));
+        let word = round_if_clear(place + top as u64, highest, ty);
+        if word != NAN_WORD {
             assert_eq!(word, wide.round(ty), "{digits:x?} at {place} as {ty:?}");
             clear += 1;
         }
