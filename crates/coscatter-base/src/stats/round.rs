@@ -20,7 +20,7 @@ pub struct HotRange {
 /// What one rank did in one round. An *entry* is one value with its place: a write, or a merge of some.
 ///
 /// The six times follow each other, and add up to the time from the call to the outcome.
-/// In a gather, `writes` are the values asked for and `entries_combined` the distinct ones that were not read in place. `entries_sent` were
+/// In a gather, `writes` are the values asked for and `entries_combined` those not read in place, less the repeats in crowded tiles. `entries_sent` were
 /// asked of other hosts, `entries_merged` were answered, and `entries_forwarded` were given to intermediates.
 /// Byte counts are of frames with their headers, without TCP's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use crate::any_route::scatter;
 use crate::values::{OPS, TYPES, config, drained, entries, entries_of, loaded, terms, with_each_simd};
 use coscatter_base::{Op, Type, mix};
-use coscatter_data::combine::{Accumulator, Element, Run, slot_bytes};
+use coscatter_data::combine::{Accumulator, Block, Element, Run, slot_bytes};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -104,6 +104,48 @@ fn a_table_of_a_whole_block_takes_columns_under_every_operation() {
         slots.iter().zip(words).for_each(|(&slot, word)| cells.entry(slot).or_default().push(word));
         let expected = cells.iter().map(|(&slot, words)| (slot, crate::reference::combine(op, ty, words)));
         assert!(run.slots.into_iter().zip(run.words).eq(expected), "{op:?}");
+    }
+}
+
+#[test]
+fn wide_sums_are_exact_however_few_of_a_tiles_slots_they_fill_and_however_they_leave() {
+    const SLOTS: usize = 1 << 13;
+    for ty in [Type::F64, Type::F32] {
+        let (mut table, mut run) = (loaded(Op::Sum, ty, SLOTS, &[]), Run::default());
+        for (count, odd) in
+            [(40, -0.0), (900, -0.0), (900, f64::INFINITY), (2040, 0.0), (2100, f64::NAN), (9000, 0.0)]
+        {
+            let write = |at: u64| {
+                let term = f64::from_bits(mix(!at) << 63 | ((920 << 52) + mix(at) % (200 << 52)));
+                let term = if at % 97 == 30 { odd } else { term };
+                (
+                    (mix(at + count) % SLOTS as u64) as u32,
+                    if ty == Type::F32 { (term as f32).to_word() } else { term.to_word() },
+                )
+            };
+            let (writes, mut cells) = (Vec::from_iter((0..count).map(write)), vec![Vec::new(); SLOTS]);
+            writes.iter().for_each(|&(slot, word)| cells[slot as usize].push(word));
+            let sums = (0..).zip(&cells).filter(|(_, words)| !words.is_empty());
+            let (slots, words) =
+                sums.map(|(slot, words)| (slot, crate::reference::combine(Op::Sum, ty, words))).unzip();
+            let expected = Run { slots, words, ..Run::default() };
+            let fill = |table: &mut Accumulator| {
+                writes.chunks(100).for_each(|page| table.add(&entries(page)).unwrap())
+            };
+            for is_drained in [false, true] {
+                fill(&mut table);
+                if is_drained {
+                    drained(&mut table, 300).iter().for_each(|run| table.add_run(run).unwrap());
+                }
+                table.finish(&mut run);
+                assert!(run == expected, "{count} of {ty:?}");
+            }
+            let mut block = Block::new(ty, SLOTS as u64, 0, &Default::default());
+            fill(&mut table);
+            block.insert_dense(0, SLOTS, |values, touched| table.finish_dense(values, 0, touched)).unwrap();
+            block.extract(0, SLOTS, &mut run);
+            assert!(run == expected, "{count} of {ty:?}, dense");
+        }
     }
 }
 
