@@ -1,25 +1,25 @@
 ! Includes gathers.inc for each rank of a block.
 
 #define BLOCK_RANK 1
-#define BLOCK SHAPED(block,(:))
+#define FIELD(array) SHAPED(array,(:))
 #include "gathers.inc"
 #undef BLOCK_RANK
-#undef BLOCK
+#undef FIELD
 
 #define BLOCK_RANK 2
-#define BLOCK SHAPED(block,(:, :))
+#define FIELD(array) SHAPED(array,(:, :))
 #include "gathers.inc"
 #undef BLOCK_RANK
-#undef BLOCK
+#undef FIELD
 
 #define BLOCK_RANK 3
-#define BLOCK SHAPED(block,(:, :, :))
+#define FIELD(array) SHAPED(array,(:, :, :))
 #include "gathers.inc"
 #undef BLOCK_RANK
-#undef BLOCK
+#undef FIELD
 
 #define BLOCK_RANK 4
-#define BLOCK SHAPED(block,(:, :, :, :))
+#define FIELD(array) SHAPED(array,(:, :, :, :))
 #include "gathers.inc"
 #undef BLOCK_RANK
-#undef BLOCK
+#undef FIELD

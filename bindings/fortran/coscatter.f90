@@ -42,6 +42,18 @@
 !> coscatter_pattern_scatter(pattern, op, values, result [, tag, fill, deadline, stat])
 !> coscatter_pattern_gather(pattern, block, values [, tag, deadline, stat])
 !>     Collective. A scatter and a gather with the pattern's layout, cells and first index.
+!> coscatter_pattern_begin(pattern, op, values, pending [, tag, fill, deadline, stat])
+!>     Collective. Like coscatter_begin, but it copies the values, so any array will do.
+!> coscatter_halo_new(world, layout, ghosts, halo [, periodic, stat])
+!>     The halo of arrays with ghosts(d) layers on both sides of each axis d. A row of one, as [2], serves all axes. Not collective.
+!> coscatter_shared_new(world, ids, halo [, stat])
+!>     Collective. The halo of arrays with a value for each of ids(n). coscatter_free releases either.
+!> coscatter_halo_combine(halo, op, field [, field2, ... field9, tag, deadline, stat])
+!> coscatter_halo_fill(halo, field [, field2, ... field9, tag, deadline, stat])
+!> coscatter_halo_begin(halo, op, pending, field [, ...]), coscatter_halo_begin_fill(halo, pending, field [, ...])
+!>     Collective. The fields have one type and rank, and any components first. `pending` is a coscatter_pending_halo.
+!> coscatter_halo_wait(pending, field [, field2, ... field9, deadline, stat]), coscatter_halo_resume(halo, field [, ...])
+!>     Change the fields by a round that was begun, or left in doubt.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.
@@ -70,6 +82,7 @@ module coscatter
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
   use coscatter_checkpoints, only: coscatter_saved, coscatter_checkpoint, coscatter_last_checkpoint, coscatter_items_of, &
                                    coscatter_restore
+  use coscatter_halos, only: coscatter_halo, coscatter_pending_halo, coscatter_free
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free

@@ -18,6 +18,7 @@ module coscatter_c
     type(c_ptr) :: out = c_null_ptr
     integer(c_size_t) :: out_count = 0
     logical(c_bool) :: unstored = .false.
+    integer(c_int32_t) :: ghosts(3) = 0
   end type
 
   type, bind(C) :: c_block

@@ -1,6 +1,7 @@
 ! The calls that take arrays, once for all types. The typed procedures only describe their arrays, and come here.
 module coscatter_calls
   use coscatter_arguments
+  use coscatter_halos
   use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
   use coscatter_patterns
   implicit none
@@ -205,6 +206,21 @@ contains
     call pack_row(values)
     status = c_pattern_scatter(pattern%handle, op, row_of(values), with_output(options, out), result%handle)
     if (present(out)) call release_row(out, OUTPUT)
+    call release_row(values, INPUT)
+  end function
+
+  integer(c_int32_t) function pattern_begin(pattern, op, values, options, pending) result(status)
+    type(coscatter_pattern), intent(in) :: pattern
+    integer(c_int32_t), intent(in) :: op
+    type(argument), intent(inout) :: values
+    type(c_options), intent(in) :: options
+    type(coscatter_pending), intent(inout) :: pending
+    character(:), allocatable :: why
+    why = ''
+    if (is_transposed(values, pattern%cells, pattern%cuts)) why = TRANSPOSED
+    if (pattern%is_lost .or. values%is_lost) why = LOST
+    call pack_row(values)
+    status = c_pattern_begin(pattern%handle, op, row_of(values), options, c_text(why), pending%handle)
     call release_row(values, INPUT)
   end function
 

@@ -44,6 +44,17 @@ module coscatter_patterns
       type(c_ptr), intent(out) :: result
     end function
 
+    integer(c_int32_t) function c_pattern_begin(pattern, op, values, options, complaint, pending) &
+      bind(C, name='coscatter_pattern_begin_copy')
+      import
+      type(c_ptr), value :: pattern
+      integer(c_int32_t), value :: op
+      type(c_array), value :: values
+      type(c_options), intent(in) :: options
+      character(kind=c_char), intent(in) :: complaint(*)
+      type(c_ptr), intent(out) :: pending
+    end function
+
     integer(c_int32_t) function c_pattern_gather(pattern, block, values, count, options) &
       bind(C, name='coscatter_pattern_gather')
       import

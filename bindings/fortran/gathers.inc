@@ -7,7 +7,7 @@ GENERIC(coscatter_gather)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
-    VALUE_TYPE, intent(in), target :: BLOCK
+    VALUE_TYPE, intent(in), target :: FIELD(block)
     integer(INDEX_KIND), intent(in), target :: CELLS
     VALUE_TYPE, intent(inout), target :: VALUES
     integer(c_int64_t), intent(in), optional :: tag
@@ -31,7 +31,7 @@ GENERIC(coscatter_pattern_gather)
     pattern, block, values, tag, deadline, stat)
     NAMES
     type(coscatter_pattern), intent(in) :: pattern
-    VALUE_TYPE, intent(in), target :: BLOCK
+    VALUE_TYPE, intent(in), target :: FIELD(block)
     VALUE_TYPE, intent(inout), target :: VALUES
     integer(c_int64_t), intent(in), optional :: tag
     real(c_double), intent(in), optional :: deadline
@@ -44,4 +44,8 @@ GENERIC(coscatter_pattern_gather)
 #endif
   end subroutine
 END_GENERIC
+#endif
+
+#if NO_INDICES && VALUE_RANK == 0
+#include "halos.inc"
 #endif

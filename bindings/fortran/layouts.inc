@@ -75,3 +75,18 @@ GENERIC(coscatter_layout_box)
 #endif
   end subroutine
 END_GENERIC
+
+GENERIC(coscatter_halo_new)
+  subroutine coscatter_halo_new_rows(world, layout, ghosts, halo, periodic, stat)
+    NAMES
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer, intent(in), target :: SHAPED(ghosts,(:))
+    type(coscatter_halo), intent(out) :: halo
+    logical, intent(in), optional, target :: SHAPED(periodic,(:))
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    call finish(halo_new(world, layout, shape_of(ghosts, periodic), flags(periodic), halo), stat)
+#endif
+  end subroutine
+END_GENERIC

@@ -95,6 +95,23 @@ GENERIC(coscatter_pattern_new)
 END_GENERIC
 #endif
 
+#if defined(FIRST_TYPE) && VALUE_RANK == 0 && RANK == 1
+GENERIC(coscatter_shared_new)
+  subroutine SPECIFIC(coscatter_shared_new)(world, ids, halo, stat)
+    NAMES
+    type(coscatter_world), intent(in) :: world
+    integer(INDEX_KIND), intent(in), target :: SHAPED(ids,(:))
+    type(coscatter_halo), intent(out) :: halo
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    type(argument) :: given
+    call describe(ids, storage_size(ids, c_size_t)/8, INDEX_CODE, given)
+    call finish(shared_new(world, given, halo), stat)
+#endif
+  end subroutine
+END_GENERIC
+#endif
+
 ! The arrays are pointers so that the compiler refuses an expression, which would be gone after this call, and an
 ! assumed size. So one procedure serves all ranks. They are asynchronous so that it refuses a vector subscript too.
 #if RANK == 1 && VALUE_RANK == 1
@@ -149,6 +166,27 @@ GENERIC(coscatter_pattern_scatter)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
     status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline, stored=stored), result, mine)
     call finish_result(status, result, stat)
+#endif
+  end subroutine
+END_GENERIC
+
+GENERIC(coscatter_pattern_begin)
+  subroutine SPECIFIC(coscatter_pattern_begin)( &
+    pattern, op, values, pending, tag, fill, deadline, stat, stored)
+    NAMES
+    type(coscatter_pattern), intent(in) :: pattern
+    integer(c_int32_t), intent(in) :: op
+    VALUE_TYPE, intent(in), target :: VALUES
+    type(coscatter_pending), intent(out) :: pending
+    integer(c_int64_t), intent(in), optional :: tag
+    VALUE_TYPE, intent(in), optional, target :: fill
+    real(c_double), intent(in), optional :: deadline
+    integer, intent(out), optional :: stat
+    logical, intent(in), optional :: stored
+#ifdef BODIES
+    type(argument) :: given
+    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
+    call finish(pattern_begin(pattern, op, given, options_of(tag, fill, deadline, stored=stored), pending), stat)
 #endif
   end subroutine
 END_GENERIC

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other. The Fortran compiler also gets the C file, which needs its own header.
-const FORTRAN_SOURCES: [&str; 14] = [
+const FORTRAN_SOURCES: [&str; 15] = [
     "descriptors.c",
     "coscatter_c.f90",
     "coscatter_base.f90",
@@ -14,6 +14,7 @@ const FORTRAN_SOURCES: [&str; 14] = [
     "coscatter_on_demand.f90",
     "coscatter_patterns.f90",
     "coscatter_arguments.F90",
+    "coscatter_halos.f90",
     "coscatter_calls.f90",
     "coscatter_checkpoints.f90",
     "coscatter_rounds.F90",

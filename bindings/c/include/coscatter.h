@@ -33,11 +33,17 @@ typedef struct coscatter_chunk coscatter_chunk;
 // The settings with which a rank joins.
 typedef struct coscatter_config coscatter_config;
 
+// The ghost cells of a grid, or the nodes that ranks share. It is the caller's memory, outside the budget.
+typedef struct coscatter_halo coscatter_halo;
+
 // How a distributed array is cut into blocks, one for each rank, in rank order.
 typedef struct coscatter_layout coscatter_layout;
 
 // One rank's indices, prepared for any number of rounds of any operation and type.
 typedef struct coscatter_pattern coscatter_pattern;
+
+// An open round of a halo. It is released by coscatter_halo_wait, and in no other way.
+typedef struct coscatter_pending_halo coscatter_pending_halo;
 
 // An open round. It is released by coscatter_wait, and in no other way.
 typedef struct coscatter_pending coscatter_pending;
@@ -70,6 +76,8 @@ typedef struct coscatter_options {
     // True for a scatter whose result the job does not keep. It commits or fails everywhere, but has no copy, is on no
     // disk and expires nothing. coscatter_read refuses it, and no restart finds it. The same on all ranks.
     bool unstored;
+    // The `block` of a gather has so many layers of ghosts on both sides of each axis. The gather copies its inside.
+    int32_t ghosts[3];
 } coscatter_options;
 
 // How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
@@ -182,6 +190,21 @@ typedef struct coscatter_view {
     // How many values apart two neighbours are along each axis.
     int64_t strides[3];
 } coscatter_view;
+
+// An array that a halo reads and writes in place. coscatter_field_of(pointer, count) makes a dense one.
+typedef struct coscatter_field {
+    // The first item, which is a ghost if there are any.
+    void *data;
+    // The type of the items. All fields of a call have the same.
+    coscatter_type type;
+    // The number of axes: those of the grid, or one for shared nodes, and then perhaps one for the components.
+    // A field with one axis may also hold all its values in the layout's order, with the components innermost.
+    int32_t dimensions;
+    // The number of items along each axis, with the ghosts.
+    size_t shape[4];
+    // How many bytes apart two neighbours are along each axis.
+    ptrdiff_t strides[4];
+} coscatter_field;
 
 // Gives every rank the `bytes` bytes at `mine` of each rank, in rank order, in `all`.
 // `bytes` is a multiple of 4. Returns 0 if it worked.
@@ -466,6 +489,76 @@ coscatter_status coscatter_local_bounds(const struct coscatter_result *result,
                                         int64_t *lower,
                                         int64_t *upper);
 
+// Makes the halo of arrays that hold this rank's box, and ghosts[d] layers on both sides of each axis d. Edges and
+// corners count. A ghost beyond the grid stays as it is, unless periodic[d]. If `periodic` is NULL, it is the layout's.
+// Not collective.
+coscatter_status coscatter_halo_new(const struct coscatter_world *world,
+                                    const struct coscatter_layout *layout,
+                                    const int32_t *ghosts,
+                                    const bool *periodic,
+                                    struct coscatter_halo **halo);
+
+// Collective: makes the halo of arrays with an item, or a row of them, for each of the integer `ids`. Equal ids, here
+// or on other ranks, name the same node. It is three rounds, and after an error on any rank all must call it again.
+// A rank that is restarted alone cannot call it, since the others don't.
+coscatter_status coscatter_shared_new(const struct coscatter_world *world,
+                                      struct coscatter_array ids,
+                                      struct coscatter_halo **halo);
+
+// Collective: merges each ghost of `count` fields into the cell that it stands for, or gives each copy of a shared node
+// the total of all. A cell's own value is one of the terms, and a float sum is exact. It is one round, which stores
+// nothing. The fields change only if it returns COSCATTER_OK. Of `options` it takes the tag and the deadline.
+coscatter_status coscatter_halo_combine(const struct coscatter_halo *halo,
+                                        coscatter_op op,
+                                        const struct coscatter_field *fields,
+                                        size_t count,
+                                        const struct coscatter_options *options);
+
+// Collective: like coscatter_halo_combine, but copies into each ghost the bits of the cell that it stands for.
+coscatter_status coscatter_halo_fill(const struct coscatter_halo *halo,
+                                     const struct coscatter_field *fields,
+                                     size_t count,
+                                     const struct coscatter_options *options);
+
+// Collective: begins a coscatter_halo_combine, and returns at once. It copies the values that leave, and the wait
+// merges them with those that the fields hold by then. So the caller may work on every cell meanwhile, but for nodes
+// that other ranks hold too. Bad arguments open a round too, as in coscatter_begin.
+coscatter_status coscatter_halo_begin(const struct coscatter_halo *halo,
+                                      coscatter_op op,
+                                      const struct coscatter_field *fields,
+                                      size_t count,
+                                      const struct coscatter_options *options,
+                                      struct coscatter_pending_halo **pending);
+
+// Collective: like coscatter_halo_begin, for a coscatter_halo_fill.
+coscatter_status coscatter_halo_begin_fill(const struct coscatter_halo *halo,
+                                           const struct coscatter_field *fields,
+                                           size_t count,
+                                           const struct coscatter_options *options,
+                                           struct coscatter_pending_halo **pending);
+
+// Waits at most `patience_s` seconds, and says whether coscatter_halo_wait would now return at once.
+coscatter_status coscatter_halo_ready(const struct coscatter_pending_halo *pending,
+                                      double patience_s,
+                                      bool *ready);
+
+// Waits for an open round of a halo, and changes the `fields` if it committed. It releases the round and sets `*pending`
+// to NULL, unless the arguments are bad. `deadline_s`, unless it is 0, replaces that of the round's options.
+coscatter_status coscatter_halo_wait(struct coscatter_pending_halo **pending,
+                                     const struct coscatter_field *fields,
+                                     size_t count,
+                                     double deadline_s);
+
+// Waits again for the oldest round of a halo that gave COSCATTER_IN_DOUBT, and changes the `fields` if it committed.
+// Call it before any other collective call. If it gives the round's failure, the next call is the retry.
+coscatter_status coscatter_halo_resume(const struct coscatter_halo *halo,
+                                       const struct coscatter_field *fields,
+                                       size_t count,
+                                       double deadline_s);
+
+// Releases a halo. Its open rounds are not affected.
+void coscatter_halo_free(struct coscatter_halo *halo);
+
 // Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 // coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
 // For a gather, a checkpoint or a close that went through, `commit->round` is 0: it commits no array.
@@ -593,6 +686,22 @@ coscatter_status coscatter_pattern_scatter(const struct coscatter_pattern *patte
                                            const struct coscatter_options *options,
                                            struct coscatter_result **result);
 
+// Collective: like coscatter_begin, with the pattern's layout, indices and first index.
+coscatter_status coscatter_pattern_begin(const struct coscatter_pattern *pattern,
+                                         coscatter_op op,
+                                         struct coscatter_array values,
+                                         const struct coscatter_options *options,
+                                         struct coscatter_pending **pending);
+
+// Collective: coscatter_pattern_begin for Fortran, whose compiler may free the values before the wait. It copies them.
+// If there is a `complaint`, the round fails as bad input, saying that.
+coscatter_status coscatter_pattern_begin_copy(const struct coscatter_pattern *pattern,
+                                              coscatter_op op,
+                                              struct coscatter_array values,
+                                              const struct coscatter_options *options,
+                                              const char *complaint,
+                                              struct coscatter_pending **pending);
+
 // Collective: like coscatter_gather, with the pattern's layout, indices and first index.
 coscatter_status coscatter_pattern_gather(const struct coscatter_pattern *pattern,
                                           struct coscatter_array block,
@@ -639,6 +748,13 @@ coscatter_status coscatter_merge_into(const struct coscatter_result *result,
                                       coscatter_type type,
                                       void *values,
                                       size_t count);
+
+// Like coscatter_merge_into, into an array that has ghosts[d] layers on both sides of each axis d of the box.
+coscatter_status coscatter_merge_into_padded(const struct coscatter_result *result,
+                                             coscatter_type type,
+                                             void *values,
+                                             size_t count,
+                                             const int32_t *ghosts);
 
 // Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 // result's, and gets all components of each of the `count` cells. Not collective.

@@ -1,5 +1,6 @@
 /* coscatter_array_of(pointer, count): a coscatter_array whose type the compiler takes from the pointer,
- * so that it cannot be misnamed. Included by coscatter.h; needs C11 or C++11. */
+ * so that it cannot be misnamed. coscatter_field_of makes a coscatter_field in the same way.
+ * Included by coscatter.h; needs C11 or C++11. */
 #ifndef COSCATTER_ARRAY_H
 #define COSCATTER_ARRAY_H
 
@@ -68,7 +69,14 @@ template <typename Contiguous> inline coscatter_array coscatter_array_of(const C
     return coscatter_array_of(all.data(), all.size());
 }
 
+template <typename T> inline coscatter_field coscatter_field_of(T *data, size_t count) {
+    return coscatter_field{data, coscatter_array_of(data, count).type, 1, {count}, {sizeof(T)}};
+}
+
 #else
+
+#define coscatter_field_of(data, count) \
+    ((coscatter_field){(data), coscatter_array_of(data, 0).type, 1, {(count)}, {sizeof *(data)}})
 
 #define coscatter_array_of(data, count)                                                  \
     ((coscatter_array){(data), (count),                                                  \

@@ -48,6 +48,11 @@ pub(crate) fn duration(seconds: f64) -> Checked<Duration> {
     Duration::try_from_secs_f64(seconds).map_err(|_| format!("{seconds} is not a number of seconds to wait"))
 }
 
+pub(crate) fn layers(ghosts: &[i32]) -> Checked<Vec<u64>> {
+    let all = ghosts.iter().map(|&layers| layers.try_into()).collect::<Result<_, _>>();
+    all.map_err(|_| format!("`ghosts` is {ghosts:?}, but needs a count for each axis"))
+}
+
 pub(crate) fn rank(rank: i32, ranks: usize) -> Checked<usize> {
     let inside = usize::try_from(rank).ok().filter(|&rank| rank < ranks);
     inside.ok_or_else(|| format!("there is no rank {rank} among {ranks}"))

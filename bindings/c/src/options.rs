@@ -26,6 +26,8 @@ pub struct Options {
     /// True for a scatter whose result the job does not keep. It commits or fails everywhere, but has no copy, is on no
     /// disk and expires nothing. coscatter_read refuses it, and no restart finds it. The same on all ranks.
     pub unstored: bool,
+    /// The `block` of a gather has so many layers of ghosts on both sides of each axis. The gather copies its inside.
+    pub ghosts: [i32; 3],
 }
 
 impl Options {
@@ -50,6 +52,8 @@ impl Options {
     pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
         let options =
             coscatter::Options::new().tag(self.tag).first_index(self.first_index).stored(!self.unstored);
+        let options =
+            if self.ghosts == [0; 3] { options } else { options.ghosts(args::layers(&self.ghosts)?) };
         Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))
     }
 }

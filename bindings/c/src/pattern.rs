@@ -9,8 +9,9 @@ use crate::lent_blocks::writeable;
 use crate::options::Options;
 use crate::output::Output;
 use crate::result::ResultHandle;
+use crate::scatter::{Lent, PendingHandle};
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Item, Layout, Op, Pattern, World, with_element};
+use coscatter::{Element, Index, Item, Layout, Op, Pattern, Stay, World, with_element};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -65,6 +66,37 @@ pub unsafe extern "C" fn coscatter_pattern_scatter(
         );
         Ok(())
     })
+}
+
+/// Collective: like coscatter_begin, with the pattern's layout, indices and first index.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_begin(
+    pattern: Option<&PatternHandle>,
+    op: OpCode,
+    values: Array,
+    options: Option<&Options>,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+) -> Code {
+    // SAFETY: the caller keeps the arrays until it has waited.
+    unsafe { open(pattern, Ok((op, values, false)), options, pending) }
+}
+
+/// Collective: coscatter_pattern_begin for Fortran, whose compiler may free the values before the wait. It copies them.
+/// If there is a `complaint`, the round fails as bad input, saying that.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_begin_copy(
+    pattern: Option<&PatternHandle>,
+    op: OpCode,
+    values: Array,
+    options: Option<&Options>,
+    complaint: *const c_char,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+) -> Code {
+    // SAFETY: the text and the values are used only during this call.
+    unsafe {
+        let complaint = args::text(complaint, "complaint").ok().filter(|why| !why.is_empty());
+        open(pattern, complaint.map_or(Ok((op, values, true)), |why| Err(why.into())), options, pending)
+    }
 }
 
 /// Collective: like coscatter_gather, with the pattern's layout, indices and first index.
@@ -166,4 +198,58 @@ unsafe fn gather<T: Element>(
     // SAFETY: the caller vouches for both arrays, which do not overlap.
     let (block, values) = unsafe { (block.as_ref(), values.as_mut()) };
     Ok(item.flat_pattern(pattern).gather_into(block, values, options.without_fill()?).map(drop))
+}
+
+/// # Safety
+/// As for [`begin`], with the type that the array names.
+unsafe fn open(
+    pattern: Option<&PatternHandle>,
+    call: Checked<(OpCode, Array, bool)>,
+    options: Option<&Options>,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+) -> Code {
+    guard(|| {
+        let pending = cleared(pending, "pending");
+        let pattern = &given(pattern, "pattern")?.0;
+        let checked = || {
+            pending.as_ref()?;
+            let (op, values, copies) = call?;
+            let (op, (item, values), options) =
+                (op_of(op)?, values.flat()?, options.copied().unwrap_or_default());
+            item.check(op)?;
+            // SAFETY: the caller's.
+            unsafe { with_element!(item.ty(), begin(pattern, op, (item, values, copies), options)) }
+        };
+        let open = checked().unwrap_or_else(|why| {
+            pattern
+                .begin_refusal(Stay::Open, &why, Options::deadline_of(options))
+                .map(PendingHandle::of_refusal)
+        })?;
+        *pending? = Some(Box::new(open));
+        Ok(())
+    })
+}
+
+/// # Safety
+/// As for [`scatter`]. The output lasts until the round has been waited for, and so do the values unless it `copies` them.
+unsafe fn begin<T: Element>(
+    pattern: &Pattern,
+    op: Op,
+    (item, values, copies): (Item, Array, bool),
+    given: Options,
+) -> Checked<coscatter::Result<PendingHandle>> {
+    let (values, pattern) =
+        (Lent(args::items(values.data.cast::<T>(), values.count, "values")?), item.flat_pattern(pattern));
+    // SAFETY: the caller vouches for the fill and the output.
+    let (options, out) =
+        unsafe { (given.typed(item)?, Output::of(&given, item, pattern.layout(), pattern.rank())?) };
+    let open = if copies {
+        let mut copy = Vec::new();
+        copy.try_reserve_exact(values.0.len()).map_err(|_| "there is no memory for a copy of its values")?;
+        copy.extend_from_slice(values.as_ref());
+        pattern.begin(op, copy, options)
+    } else {
+        pattern.begin(op, values, options)
+    };
+    Ok(open.map(|open| PendingHandle::new(open, out, item)))
 }

@@ -108,7 +108,7 @@ trait AnyResult: Send + Sync {
     ) -> Checked<usize>;
     /// # Safety
     /// `values` holds `count` values of this result's type, which nothing else uses meanwhile.
-    unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble>;
+    unsafe fn merge_into(&self, values: *mut c_void, count: usize, ghosts: &[u64]) -> Result<(), Trouble>;
     fn stats(&self) -> &Stats;
     /// # Safety
     /// `cells` is valid, and `values` has room for `capacity` values of this result's type.
@@ -167,11 +167,10 @@ impl<T: Element> AnyResult for Scattered<T> {
         Ok(count)
     }
 
-    unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble> {
+    unsafe fn merge_into(&self, values: *mut c_void, count: usize, ghosts: &[u64]) -> Result<(), Trouble> {
         // SAFETY: the values are the caller's, and lent to this call alone.
-        Ok(Scattered::merge_into(self, unsafe {
-            writeable(args::items(values.cast::<T>(), count, "values")?)?.as_mut()
-        })?)
+        let values = unsafe { writeable(args::items(values.cast::<T>(), count, "values")?)?.as_mut() };
+        Ok(self.merge_into_padded(values, ghosts)?)
     }
 
     fn stats(&self) -> &Stats {
@@ -287,7 +286,27 @@ pub unsafe extern "C" fn coscatter_merge_into(
     guard(|| {
         let result = given(result, "result")?;
         // SAFETY: the caller lends `count` values of the type that is checked first.
-        unsafe { result.holding(r#type)?.merge_into(values, result.flat_count(count)) }
+        unsafe { result.holding(r#type)?.merge_into(values, result.flat_count(count), &[]) }
+    })
+}
+
+/// Like coscatter_merge_into, into an array that has ghosts[d] layers on both sides of each axis d of the box.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_merge_into_padded(
+    result: Option<&ResultHandle>,
+    r#type: TypeCode,
+    values: *mut c_void,
+    count: usize,
+    ghosts: *const i32,
+) -> Code {
+    guard(|| {
+        let result = given(result, "result")?;
+        // SAFETY: the caller has a count for each axis, and lends `count` values of the type that is checked first.
+        unsafe {
+            let ghosts =
+                args::layers(args::items(ghosts, result.place().0.dimensions(), "ghosts")?.as_ref())?;
+            result.holding(r#type)?.merge_into(values, result.flat_count(count), &ghosts)
+        }
     })
 }
 

@@ -20,6 +20,14 @@ use std::time::Duration;
 pub struct PendingHandle(Box<dyn AnyPending>, Item);
 
 impl PendingHandle {
+    pub(crate) fn new<T: Element>(open: Pending<T>, out: Output<T>, item: Item) -> PendingHandle {
+        PendingHandle(Box::new((open, out)), item)
+    }
+
+    pub(crate) fn of_refusal(open: Pending<u32>) -> PendingHandle {
+        PendingHandle::new(open, Output::NONE, Item::Plain(u32::TYPE))
+    }
+
     fn wait(self, deadline: Option<Duration>) -> coscatter::Result<Box<ResultHandle>> {
         Ok(self.0.wait(deadline)?.of_items(self.1))
     }
@@ -182,8 +190,9 @@ pub unsafe extern "C" fn coscatter_begin_refusal(
 }
 
 fn begin_refusal(world: &World, why: &str, options: Option<&Options>) -> coscatter::Result<PendingHandle> {
-    let open = world.begin_refusal(coscatter::Stay::Open, why, Options::deadline_of(options))?;
-    Ok(PendingHandle(Box::new((open, Output::NONE)), Item::Plain(u32::TYPE)))
+    world
+        .begin_refusal(coscatter::Stay::Open, why, Options::deadline_of(options))
+        .map(PendingHandle::of_refusal)
 }
 
 trait AnyPending: Send {
@@ -291,7 +300,7 @@ fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
 }
 
 /// An array of a [`Call`]. The library drops it before `wait` returns, even in doubt.
-struct Lent<T>(NonNull<[T]>);
+pub(crate) struct Lent<T>(pub NonNull<[T]>);
 
 // SAFETY: it is only read, like a shared slice.
 unsafe impl<T: Sync> Send for Lent<T> {}

@@ -27,7 +27,7 @@ from ._errors import (
     UsageError,
 )
 from ._located import located
-from ._native import Checkpoint, Commit, Layout, Pattern, Pending, Scattered, World, join
+from ._native import Checkpoint, Commit, Halo, Layout, Pattern, Pending, PendingHalo, Scattered, World, join
 
 # A free-threaded Python has turned the GIL on for `_native` by now, unless it was told not to.
 if not getattr(sys, "_is_gil_enabled", lambda: True)():
@@ -40,6 +40,7 @@ __all__ = [
     "ConfigError",
     "Error",
     "Expired",
+    "Halo",
     "InDoubt",
     "JoinTimeout",
     "Layout",
@@ -47,6 +48,7 @@ __all__ = [
     "NoMemory",
     "Pattern",
     "Pending",
+    "PendingHalo",
     "RoundFailed",
     "Scattered",
     "Stopped",

@@ -6,7 +6,7 @@ from typing import Any, Literal, NoReturn, TypeAlias, final
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-__all__ = ["Checkpoint", "Commit", "Layout", "Pattern", "Pending", "Scattered", "World", "join"]
+__all__ = ["Checkpoint", "Commit", "Halo", "Layout", "Pattern", "Pending", "PendingHalo", "Scattered", "World", "join"]
 
 _Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 _Box: TypeAlias = Iterable[slice | range | tuple[int, int]]
@@ -74,6 +74,8 @@ class World:
         stored: bool | None = None,
     ) -> Scattered: ...
     def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0) -> Pattern: ...
+    def halo(self, layout: Layout, ghosts: int | Sequence[int], *, periodic: _Periodic = None) -> Halo: ...
+    def shared(self, ids: ArrayLike) -> Halo: ...
     def scatter_from(
         self,
         layout: Layout,
@@ -163,6 +165,17 @@ class Pattern:
         deadline: float | None = None,
         stored: bool | None = None,
     ) -> Scattered: ...
+    def begin(
+        self,
+        op: _Op,
+        values: ArrayLike,
+        *,
+        out: NDArray[Any] | None = None,
+        tag: int | None = None,
+        fill: complex | None = None,
+        deadline: float | None = None,
+        stored: bool | None = None,
+    ) -> Pending: ...
     def gather(
         self,
         block: ArrayLike,
@@ -171,6 +184,25 @@ class Pattern:
         tag: int | None = None,
         deadline: float | None = None,
     ) -> NDArray[Any]: ...
+
+@final
+class Halo:
+    @property
+    def bytes(self) -> int: ...
+    def combine(self, op: _Op, *fields: NDArray[Any], tag: int | None = None, deadline: float | None = None) -> None: ...
+    def fill(self, *fields: NDArray[Any], tag: int | None = None, deadline: float | None = None) -> None: ...
+    def begin(self, op: _Op, *fields: NDArray[Any], tag: int | None = None, deadline: float | None = None) -> PendingHalo: ...
+    def begin_fill(self, *fields: NDArray[Any], tag: int | None = None, deadline: float | None = None) -> PendingHalo: ...
+    def resume(self, *fields: NDArray[Any], deadline: float | None = None) -> None: ...
+
+@final
+class PendingHalo:
+    def ready(self, patience: float = 0.0) -> bool: ...
+    def wait(self, deadline: float | None = None) -> None: ...
+    def __enter__(self) -> PendingHalo: ...
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None, /
+    ) -> None: ...
 
 @final
 class Pending:

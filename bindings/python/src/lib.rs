@@ -9,6 +9,7 @@ mod convert;
 mod errors;
 mod gather;
 mod grid;
+mod halo;
 mod join;
 mod layout;
 mod locking;
@@ -32,6 +33,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         checkpoint::Checkpoint,
+        halo::{Halo, PendingHalo},
         join::join,
         layout::Layout,
         pattern::Pattern,

@@ -5,11 +5,13 @@ use crate::cells;
 use crate::errors::{add_cause, converted, raise, usage};
 use crate::layout::Layout;
 use crate::output::Output;
+use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
 use crate::{convert, gather, waiting};
-use coscatter::{Index, World, with_element};
+use coscatter::{Index, Item, Stay, Type, World, with_element};
 use pyo3::prelude::*;
+use std::time::Duration;
 
 /// One rank's indices, from `World.pattern`, for any number of rounds of any operation and dtype.
 ///
@@ -21,6 +23,8 @@ pub(crate) struct Pattern {
     rank: usize,
     /// How many cells it was given.
     rows: usize,
+    /// The world's.
+    deadline: Option<Duration>,
 }
 
 /// A complaint about the arguments, or else how the round ended.
@@ -28,7 +32,7 @@ type Ended<T> = PyResult<PyResult<T>>;
 
 impl Pattern {
     pub fn new(
-        world: &World,
+        (world, deadline): (&World, Option<Duration>),
         layout: &coscatter::Layout,
         cells: Argument,
         first_index: u64,
@@ -44,7 +48,7 @@ impl Pattern {
         }
         let (place, cells) = ((cells.py(), world, layout), cells::table(cells, layout)?);
         let prepared = with_index!(cells.ty, prepare(place, &cells, first_index));
-        Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0] })
+        Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0], deadline })
     }
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
@@ -82,6 +86,20 @@ fn scatter<T: Value>(
     Ok(result.map(|result| Scattered::new(result, item)))
 }
 
+fn begin<T: Value>(
+    (pattern, stay): (&Pattern, Stay),
+    op: Argument,
+    values: &Array,
+    keywords: &Keywords,
+) -> PyResult<coscatter::Result<Pending>> {
+    let (item, options) = (values.item, keywords.untimed_options::<T>(values.item)?);
+    let out = Output::new(keywords.out, item, pattern.prepared.layout(), pattern.rank)?;
+    let (op, deadline) = (convert::op(&op.str()?.to_cow()?)?, keywords.deadline()?.or(pattern.deadline));
+    item.check(op).map_err(usage)?;
+    let begun = item.flat_pattern(&pattern.prepared).begin_scatter(stay, op, values.lend::<T>()?, options);
+    Ok(begun.map(|open| Pending::new((open, out), item, deadline)))
+}
+
 fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &Keywords) -> Ended<()> {
     let (item, options, lent) = (block.item, keywords.options::<T>(block.item)?, block.lend::<T>()?);
     let block = lent.as_ref();
@@ -111,6 +129,34 @@ impl Pattern {
             values.check_rows(self.rows, self.prepared.layout())?;
             with_element!(values.ty, scatter(self, op, &values, &keywords))
         })
+    }
+
+    /// Collective: `World.begin`, with this pattern's layout, cells and first index.
+    #[pyo3(signature = (op, values, *, out = None, tag = None, fill = None, deadline = None, stored = None))]
+    #[allow(clippy::too_many_arguments)] // They are Python's keyword arguments.
+    fn begin<'py>(
+        &self,
+        op: Argument<'_, 'py>,
+        values: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        fill: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Pending> {
+        let (py, keywords) = (op.py(), Keywords { out, stored, tag, fill, deadline, first_index: None });
+        let deadline = keywords.deadline_if_sound().or(self.deadline);
+        let stay = waiting::for_room(py, deadline, |patience| self.prepared.await_dropped(patience))?;
+        let begun = converted(py, || {
+            let values = Array::new(values, "values")?.guarded()?;
+            values.check_rows(self.rows, self.prepared.layout())?;
+            with_element!(values.ty, begin((self, stay), op, &values, &keywords))
+        })?;
+        let refuse = |complaint: PyErr| {
+            let open = self.prepared.begin_refusal(stay, &complaint.value(py).to_string(), None)?;
+            Ok(Pending::new((open, Output::NONE), Item::Plain(Type::U32), deadline))
+        };
+        begun.unwrap_or_else(refuse).map_err(raise)
     }
 
     /// Collective: `World.gather`, with this pattern's layout, cells and first index.

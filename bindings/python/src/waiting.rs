@@ -5,6 +5,7 @@
 
 use crate::errors::raise;
 use crate::locking::lock;
+use coscatter::Stay;
 use pyo3::prelude::*;
 use std::cell::RefCell;
 use std::hint::black_box;
@@ -30,6 +31,16 @@ pub(crate) fn poll(
         }
         py.check_signals()?;
     }
+}
+
+/// Waits until dropped rounds let another be begun, and says how that one then counts.
+pub(crate) fn for_room(
+    py: Python<'_>,
+    patience: Option<Duration>,
+    await_dropped: impl Fn(Duration) -> bool + Sync,
+) -> PyResult<Stay> {
+    let has_room = await_dropped(Duration::ZERO) || poll(py, patience, await_dropped)?;
+    Ok(if has_room { Stay::Open } else { Stay::Overdue })
 }
 
 /// For the join and for reads, which are no rounds and hold no world: makes it on a thread, which Ctrl-C leaves to finish alone.

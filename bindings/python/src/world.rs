@@ -5,6 +5,7 @@ use crate::convert;
 use crate::errors::{add_cause, converted, raise, usage};
 use crate::gather;
 use crate::grid;
+use crate::halo::Halo;
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::on_demand::OnDemand;
@@ -54,14 +55,9 @@ impl World {
     fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
         let (py, world) = (call.layout.py(), self.joined()?);
         let patience = || call.keywords.deadline_if_sound().or(self.deadline);
-        let stay = if !stays_open {
-            Stay::Brief
-        } else if world.await_dropped(Duration::ZERO)
-            || waiting::poll(py, patience(), |it| world.await_dropped(it))?
-        {
-            Stay::Open
-        } else {
-            Stay::Overdue
+        let stay = match stays_open {
+            true => waiting::for_room(py, patience(), |it| world.await_dropped(it))?,
+            false => Stay::Brief,
         };
         let begun = match converted(py, || call.begin(&world, self.deadline, stay))? {
             Ok(begun) => begun,
@@ -197,7 +193,24 @@ impl World {
     /// An index outside the layout fails, on all ranks, every round that uses the pattern.
     #[pyo3(signature = (layout, cells, *, first_index = 0))]
     fn pattern(&self, layout: &Layout, cells: Argument, first_index: u64) -> PyResult<Pattern> {
-        Pattern::new(&*self.joined()?, &layout.0, cells, first_index)
+        Pattern::new((&*self.joined()?, self.deadline), &layout.0, cells, first_index)
+    }
+
+    /// The halo of arrays that hold this rank's box, and so many layers of `ghosts` on both sides of each axis. Not collective.
+    ///
+    /// Edges and corners count. A ghost beyond the grid stays as it is, unless that axis is `periodic`, which by default is
+    /// as in the layout. Either argument is one for all axes, or one for each.
+    #[pyo3(signature = (layout, ghosts, *, periodic = None))]
+    fn halo(&self, layout: &Layout, ghosts: Argument, periodic: Option<Argument>) -> PyResult<Halo> {
+        Halo::of_grid((&*self.joined()?, self.deadline), &layout.0, ghosts, periodic)
+    }
+
+    /// Collective: the halo of arrays with a row for each of the integer `ids`. Equal ids, here or on other ranks, name the same node.
+    ///
+    /// It is three rounds, and after an error on any rank all must call it again. A rank that is restarted alone cannot call it.
+    fn shared(&self, ids: Argument) -> PyResult<Halo> {
+        let world = self.joined()?;
+        self.unless_refused(ids.py(), Keywords::default(), || Halo::of_nodes((&world, self.deadline), ids))?
     }
 
     /// Collective: `Layout.grid`, in which this rank names only its own `box`. It fails on all ranks if boxes overlap,

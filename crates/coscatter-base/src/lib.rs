@@ -15,7 +15,7 @@ mod topology;
 mod world_id;
 
 pub use call::gathering::{Gathering, ValuesMut};
-pub use call::spec::{Op, Spec, Type};
+pub use call::spec::{HaloSpec, Op, Spec, Type};
 pub use call::writes::{Cells, Input, Next, Values, Writes};
 pub use codec::Malformed;
 pub use commit_state::{CheckpointRecord, CheckpointSpec, CommitState, Outcome, Record};
@@ -24,7 +24,7 @@ pub use disk::{
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
-pub use layout::{GridError, Layout, LayoutError, Order, Subarray};
+pub use layout::{Cuboid, GridError, Layout, LayoutError, Order, Subarray};
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};
 pub use stats::straggler::{Busy, Finish, Limit, Straggler};

@@ -5,6 +5,7 @@
 //! seeded ones. Programs use `coscatter`.
 
 mod blocks;
+pub mod halo;
 pub mod node;
 pub mod wire;
 

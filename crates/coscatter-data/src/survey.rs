@@ -3,7 +3,7 @@
 use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
 use crate::plan::{Exponents, Finishes, Sample, Summary};
-use coscatter_base::{CheckpointSpec, Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
+use coscatter_base::{CheckpointSpec, Fault, Field, HaloSpec, Host, Layout, Op, Rank, Round, Spec, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -23,15 +23,18 @@ pub enum Intent {
     Checkpoint(CheckpointSpec),
     /// A scatter of this kind that is not to be stored.
     Unstored(Spec),
+    /// Such a scatter, for a halo.
+    Halo(Spec, HaloSpec),
 }
 
 impl Intent {
-    /// That of a scatter. A spec is sent without `is_unstored`.
+    /// That of a scatter. A spec is sent without `is_unstored` and `halo`.
     pub fn scatter(spec: Spec) -> Intent {
-        if spec.is_unstored {
-            Intent::Unstored(Spec { is_unstored: false, ..spec })
-        } else {
-            Intent::Scatter(spec)
+        let sent = Spec { is_unstored: false, halo: None, ..spec };
+        match spec.halo {
+            Some(halo) => Intent::Halo(sent, halo),
+            None if spec.is_unstored => Intent::Unstored(sent),
+            None => Intent::Scatter(sent),
         }
     }
 
@@ -39,6 +42,7 @@ impl Intent {
         let name = match self {
             Intent::Scatter(_) => "scatter",
             Intent::Unstored(_) => "unstored scatter",
+            Intent::Halo(_, halo) => return halo.to_string(),
             Intent::Gather(_) => "gather",
             Intent::Close => "close",
             Intent::Checkpoint(_) => "checkpoint",
@@ -177,6 +181,7 @@ impl Report {
             (Intent::Scatter(its), Intent::Scatter(others))
             | (Intent::Unstored(its), Intent::Unstored(others))
             | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
+            (Intent::Halo(its, call), Intent::Halo(others, same)) if call == same => its.difference(&others),
             (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
             _ => None,
         };

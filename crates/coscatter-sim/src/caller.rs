@@ -3,6 +3,7 @@
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::checkpoints::{Terms, is_checkpoint};
 use crate::gathering::{GatherLoan, Output};
+use crate::halos;
 use crate::judge::{Judge, Question, Submission};
 use crate::on_demand::{Alarm, OnDemand};
 use crate::patterns::Patterns;
@@ -11,9 +12,11 @@ use crate::scenario::{FaultMix, Habits, Scenario};
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
 use coscatter_base::{BadInput, CommitState, Layout, Outcome, Rank, Record, Round, Spec, Time, mix};
+use coscatter_core::halo::Halo;
 use coscatter_core::node::{Answer, Call, Request, Ticket};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -35,6 +38,7 @@ struct Open {
     receipt: Arc<()>,
     /// That of a gather. It must be right if the round commits, also after the call was in doubt.
     output: Option<Output>,
+    halo: Option<Rc<Halo>>,
     is_close: bool,
     /// It is an unstored scatter and the last call, so a commit must bring its block, also after it was in doubt.
     is_owed_block: bool,
@@ -63,6 +67,7 @@ pub struct Caller {
     errands: BTreeMap<Ticket, Errand>,
     tickets: u64,
     patterns: Patterns,
+    halo: halos::Kept,
     busy_until: Time,
     deadline: Option<Time>,
     /// Its close ended in doubt, though it had set no deadline.
@@ -168,7 +173,7 @@ impl Caller {
         // One blunder is a scatter that differs from the others' gather in nothing else.
         let is_gather = !is_close && around.judge.shape(round).is_gather;
         let scatters_instead = is_gather && blunder == Some(3) && rng.bool();
-        let (blunder, mut output) = (blunder.filter(|_| !scatters_instead), None);
+        let (blunder, mut output, mut halo) = (blunder.filter(|_| !scatters_instead), None, None);
         let (call, submission) = if is_close {
             (Call::Close, Submission::Close)
         } else if blunder == Some(0) {
@@ -177,6 +182,10 @@ impl Caller {
             && around.judge.checkpoints.until.is_none_or(|it| round <= it)
         {
             self.checkpoint(around, blunders, receipt.clone())
+        } else if let Some(plan) = &around.judge.shape(round).halo {
+            let (call, batch, used) = plan.call(around.scenario, self.rank, &mut self.halo);
+            halo = Some(used);
+            (call, Submission::Scatter(around.judge.shape(round).spec, batch))
         } else if is_gather && !scatters_instead {
             let lent = (receipt.clone(), output.insert(Output::default()).clone());
             self.gather((around.scenario, &around.judge.shape(round), round), rng, blunder, lent)
@@ -223,6 +232,7 @@ impl Caller {
             answer: None,
             receipt,
             output,
+            halo,
             is_close,
             is_owed_block,
             behind: None,
@@ -314,13 +324,16 @@ impl Caller {
                 return Ok(());
             }
             Answer::Committed { record, block, .. } => {
-                self.open.remove(at);
+                let halo = self.open.remove(at).and_then(|open| open.halo);
                 self.think(around, round);
                 ensure!(
                     record.round == round,
                     "promise 6: rank {rank}'s call for round {round} gave {record:?}"
                 );
-                return around.judge.block(rank, &record, block.as_deref());
+                around.judge.block(rank, &record, block.as_deref())?;
+                if let Some((halo, block)) = halo.zip(block) {
+                    around.judge.shape(round).halo.iter().try_for_each(|it| it.check(rank, &halo, &block))?;
+                }
             }
             Answer::Gathered(its, _) => {
                 let is_owed = self.open[at].is_owed_block;

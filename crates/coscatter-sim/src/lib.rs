@@ -10,6 +10,7 @@ mod checkpoints;
 mod disk;
 mod gathering;
 mod grids;
+mod halos;
 mod job;
 mod judge;
 mod mangle;

@@ -59,6 +59,9 @@ struct Args {
     /// Has callers keep their indices in patterns
     #[arg(long)]
     patterns: bool,
+    /// Makes every round one of ghost cells or shared nodes
+    #[arg(long)]
+    halos: bool,
     /// Has most callers make their writes on demand, with delays
     #[arg(long)]
     on_demand: bool,
@@ -143,6 +146,7 @@ fn options(args: &Args) -> Options {
         patterns,
         checkpoints: args.checkpoints,
         unstored: args.unstored,
+        halos: args.halos,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,
         moves: args.moves,

@@ -65,6 +65,8 @@ pub struct Options {
     pub more_operations: bool,
     /// Whether callers keep their indices in patterns. No seed chooses this itself.
     pub patterns: bool,
+    /// Every round is one of ghost cells or shared nodes.
+    pub halos: bool,
     /// Whether most scatters make their writes on demand. No seed chooses this itself.
     pub on_demand: bool,
     /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
@@ -150,6 +152,7 @@ pub struct Scenario {
     pub grids: bool,
     pub more_operations: bool,
     pub has_patterns: bool,
+    pub has_halos: bool,
     pub on_demand: bool,
     /// One in so many restarts is on a copy of its store.
     pub moves: Option<usize>,
@@ -211,6 +214,7 @@ impl Scenario {
             grids: options.grids,
             more_operations: options.more_operations,
             has_patterns: options.patterns,
+            has_halos: options.halos,
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
             planted: options.planted,

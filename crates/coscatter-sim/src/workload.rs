@@ -2,6 +2,7 @@
 
 use crate::agenda::Draw;
 use crate::grids;
+use crate::halos::HaloRound;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::{Pod, cast_slice};
 use coscatter_base::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
@@ -34,6 +35,7 @@ pub struct Shape {
     pub spec: Spec,
     pub layout: Layout,
     pub is_gather: bool,
+    pub halo: Option<Arc<HaloRound>>,
     /// Where some of the writes pile up, and how many in a hundred.
     hot: Range<u64>,
     hot_percent: u32,
@@ -63,11 +65,15 @@ impl Shape {
             writes: writes..writes + 1,
             is_lopsided: false,
             counts: BTreeMap::new(),
+            halo: None,
         }
     }
 
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
         let mut shape = Shape::stored(scenario, round);
+        if scenario.has_halos {
+            return HaloRound::shape(scenario, round, shape);
+        }
         shape.spec.is_unstored =
             !shape.is_gather && mix(mix(scenario.seed) ^ !round.0) % 100 < scenario.unstored_percent;
         shape
@@ -137,6 +143,7 @@ impl Shape {
             writes: if is_large { writes / 2 } else { 0 }..writes + 1,
             is_lopsided: scenario.inputs == Inputs::Lopsided,
             counts: BTreeMap::new(),
+            halo: None,
         }
     }
 

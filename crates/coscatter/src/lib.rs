@@ -40,6 +40,7 @@ mod store;
 mod transport;
 
 pub use api::checkpoint::Checkpoint;
+pub use api::halo::{Halo, PendingHalo};
 pub use api::input::Index;
 #[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.
 pub use api::item::Item;
@@ -62,6 +63,7 @@ pub use coscatter_base::{
     BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order, Policy, Rank,
     Round, Stats, Timeline, Type,
 };
+pub use coscatter_core::halo::FieldMut;
 pub use coscatter_core::node::{Status, Stop};
 pub use coscatter_data::combine::{Element, LocalCopy, Located};
 pub use coscatter_os::cpu::Simd;

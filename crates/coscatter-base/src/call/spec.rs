@@ -85,6 +85,24 @@ impl Type {
     }
 }
 
+/// What a halo's caller has asked for. The scatter that serves it only moves bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HaloSpec {
+    /// None for a fill.
+    pub op: Option<Op>,
+    /// The type of the fields.
+    pub ty: Type,
+    /// The values that a cell has in all fields together.
+    pub width: u32,
+}
+
+impl std::fmt::Display for HaloSpec {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let verb = self.op.map_or("fill".to_owned(), |op| format!("{op:?}"));
+        write!(f, "halo {verb} of {} {:?} a cell", self.width, self.ty)
+    }
+}
+
 /// Everything about a scatter or a gather on which all ranks must agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Spec {
@@ -105,13 +123,16 @@ pub struct Spec {
     /// The result of this scatter goes to its callers alone. The log has it as a gather, so no record has this set.
     #[serde(skip)]
     pub is_unstored: bool,
+    /// The call that this unstored scatter serves.
+    #[serde(skip)]
+    pub halo: Option<HaloSpec>,
 }
 
 impl Spec {
     /// The spec of a scatter into `layout`.
     pub fn new(layout: &Layout, op: Op, ty: Type, tag: u64, fill: u64) -> Spec {
         let (cells, components) = (layout.cells(), layout.components());
-        Spec { op, ty, tag, fill, cells, components, layout: layout.digest(), is_unstored: false }
+        Spec { op, ty, tag, fill, cells, components, layout: layout.digest(), is_unstored: false, halo: None }
     }
 
     /// The spec of a gather from `layout`. It has no operation and no fill, so those are the same on all ranks.
@@ -144,8 +165,10 @@ impl Spec {
     /// A number that differs between unequal specs.
     pub fn digest(&self) -> u64 {
         let fields = [self.op as u64, self.ty as u64, self.tag, self.fill, self.layout];
+        let halo = |it: HaloSpec| [it.op.map_or(u64::MAX, |op| op as u64), it.ty as u64, it.width.into()];
         fields
             .into_iter()
+            .chain(self.halo.into_iter().flat_map(halo))
             .fold(1 + u64::from(self.is_unstored), |digest, field| mix(digest.wrapping_add(1) ^ field))
     }
 

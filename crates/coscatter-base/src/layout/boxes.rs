@@ -64,8 +64,9 @@ fn beside(nearest: &Option<usize>) -> String {
 }
 
 /// The cells from `start` up to `end` along each axis.
+#[doc(hidden)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Cuboid {
+pub struct Cuboid {
     pub start: [u64; AXES],
     pub end: [u64; AXES],
 }

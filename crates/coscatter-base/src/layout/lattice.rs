@@ -19,6 +19,8 @@ const SPARE_PATCHES: usize = 1 << 14;
 
 struct Axis {
     shift: u32,
+    /// How far apart the numbers of two neighbouring patches are.
+    stride: usize,
     /// By coordinate, shifted: its share of the patch's number.
     table: Box<[u32]>,
 }
@@ -41,6 +43,15 @@ impl Axis {
     fn share(&self, coordinate: u64) -> usize {
         self.table[(coordinate >> self.shift) as usize] as usize
     }
+}
+
+/// The patches that a `region` with cells meets.
+fn patches_of(axes: &[Axis; AXES], region: &Cuboid) -> impl Iterator<Item = usize> {
+    let shares = |axis: usize| {
+        let [first, last] = [region.start[axis], region.end[axis] - 1].map(|at| axes[axis].share(at));
+        (first..=last).step_by(axes[axis].stride)
+    };
+    shares(0).flat_map(move |i| shares(1).flat_map(move |j| shares(2).map(move |k| i + j + k)))
 }
 
 pub(super) struct Lattice {
@@ -68,18 +79,13 @@ impl Lattice {
         let axes = from_fn(|axis| {
             let (shift, planes) = &planes[axis];
             let share = |entry| (planes.partition_point(|&plane| plane <= entry) * strides[axis]) as u32;
-            Axis { shift: *shift, table: (0..shape[axis].div_ceil(1 << shift)).map(share).collect() }
+            let table = (0..shape[axis].div_ceil(1 << shift)).map(share).collect();
+            Axis { shift: *shift, stride: strides[axis], table }
         });
 
         let mut lists = vec![Vec::<u32>::new(); count(&planes)];
         for (rank, its) in filled() {
-            let shares = |axis: usize| {
-                let [first, last] = [its.start[axis], its.end[axis] - 1].map(|at| axes[axis].share(at));
-                (first..=last).step_by(strides[axis])
-            };
-            for patch in
-                shares(0).flat_map(|i| shares(1).flat_map(move |j| shares(2).map(move |k| i + j + k)))
-            {
+            for patch in patches_of(&axes, its) {
                 let mut others = lists[patch].iter().map(|&other| other as usize);
                 if let Some(other) = others.find(|&other| boxes[other].intersection(its).volume() > 0) {
                     return Err([other, rank]);
@@ -110,6 +116,23 @@ impl Lattice {
     fn search(&self, list: usize, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
         let mut ranks = self.shared[list].iter().map(|&rank| rank as usize);
         ranks.find(|&rank| boxes[rank].contains(point)).expect("the boxes leave no gap")
+    }
+
+    /// The boxes that have a cell of `region`, in order.
+    pub fn meeting(&self, region: &Cuboid, boxes: &[Cuboid]) -> Vec<usize> {
+        if region.volume() == 0 {
+            return Vec::new();
+        }
+        let listed = |patch: usize| match (self.patches[patch] as usize).checked_sub(boxes.len()) {
+            Some(list) => &self.shared[list][..],
+            None => &self.patches[patch..=patch],
+        };
+        let mut found =
+            Vec::from_iter(patches_of(&self.axes, region).flat_map(listed).map(|&it| it as usize));
+        found.sort_unstable();
+        found.dedup();
+        found.retain(|&it| boxes[it].intersection(region).volume() > 0);
+        found
     }
 
     #[cfg(test)]

@@ -6,7 +6,7 @@ mod lattice;
 #[cfg(test)]
 mod tests;
 
-pub use boxes::{GridError, Order, Subarray};
+pub use boxes::{Cuboid, GridError, Order, Subarray};
 
 use super::ids::{Rank, mix};
 use super::{BadInput, Cells};
@@ -249,6 +249,18 @@ impl Layout {
         let Some(grid) = &self.grid else { return vec![self.block(rank)] };
         let range = |axis: usize| grid.boxes.get(rank).map_or(0..0, |its| its.start[axis]..its.end[axis]);
         (0..grid.dimensions).map(range).collect()
+    }
+
+    /// All boxes of a grid, in the order of their cells, each with its owner.
+    #[doc(hidden)]
+    pub fn cuboids(&self) -> Vec<(usize, Cuboid)> {
+        self.grid.iter().flat_map(|grid| grid.boxes.iter().copied().enumerate()).collect()
+    }
+
+    /// The places among those of the boxes that have a cell of `region`, which lies within the grid. They are in order.
+    #[doc(hidden)]
+    pub fn cuboids_meeting(&self, region: &Cuboid) -> Vec<usize> {
+        self.grid.as_ref().map_or(Vec::new(), |grid| grid.lattice.meeting(region, &grid.boxes))
     }
 
     /// Where the block of `rank` lies, as its label records it.

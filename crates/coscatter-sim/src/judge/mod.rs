@@ -7,7 +7,7 @@ mod gathers;
 mod losses;
 mod outcasts;
 mod reads;
-mod reference;
+pub mod reference;
 
 pub use reads::Question;
 

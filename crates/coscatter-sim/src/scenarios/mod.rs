@@ -56,6 +56,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
     let size = places.len() as u32;
     Scenario {
         has_patterns: false,
+        has_halos: false,
         seed: 1,
         fault_mix: FaultMix::Single,
         faults: 0,

@@ -6,10 +6,12 @@ use crate::api::pending::{Pending, Stay};
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::spare;
-use coscatter_base::{BadInput, Fault, Layout, Op};
+use crate::progress::requests::RequestQueue;
+use coscatter_base::{JobConfig, Layout, Op, Rank};
 use coscatter_core::node::{Call, Request};
 use coscatter_data::combine::Element;
 use std::marker::PhantomData;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Rounds that run in the background.
@@ -69,34 +71,45 @@ impl World {
     #[doc(hidden)] // For the bindings.
     pub fn begin_refusal(&self, stay: Stay, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
         spare::make_room();
-        let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
-        self.begin_call((call, stay), Layout::blocks(1, 1), deadline, None)
+        self.begin_call((Call::refusal(why), stay), Layout::blocks(1, 1), deadline, None)
     }
 
     pub(crate) fn begin_call<T: Element>(
         &self,
-        (call, stay): (Call, Stay),
+        call: (Call, Stay),
         layout: Layout,
         deadline: Option<Duration>,
         input: Option<Owner>,
     ) -> Result<Pending<T>> {
-        let (requests, most_open) = (self.engine.requests.clone(), self.job_config.keep as usize - 1);
-        let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
-        let is_overdue = stay == Stay::Overdue || (stay == Stay::Open && !self.await_dropped(patience));
-        // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
-        let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
-        let ticket = requests.begin(most_open, |ticket| Request::Begin(ticket, call))?;
-        let pending =
-            Pending { requests, ticket, rank: self.rank, layout, deadline, input, element: PhantomData };
-        if is_overdue && pending.requests.leaves_in_doubt(ticket) {
-            return Err(pending.wait().expect_err("a round in doubt has no result"));
-        }
-        Ok(pending)
+        Pending::begin((&self.engine.requests, self.rank, &self.job_config), call, layout, deadline, input)
     }
 
     /// Waits at most `patience` for what a `begin` would wait for, and says whether that is over.
     #[doc(hidden)] // For Python, which waits in slices.
     pub fn await_dropped(&self, patience: Duration) -> bool {
         self.engine.requests.await_dropped(self.job_config.keep as usize - 1, patience)
+    }
+}
+
+impl<T: Element> Pending<T> {
+    pub(crate) fn begin(
+        (requests, rank, job_config): (&Arc<RequestQueue>, Rank, &JobConfig),
+        (call, stay): (Call, Stay),
+        layout: Layout,
+        deadline: Option<Duration>,
+        input: Option<Owner>,
+    ) -> Result<Self> {
+        let (requests, most_open) = (requests.clone(), job_config.keep as usize - 1);
+        let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
+        let is_overdue =
+            stay == Stay::Overdue || (stay == Stay::Open && !requests.await_dropped(most_open, patience));
+        // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
+        let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
+        let ticket = requests.begin(most_open, |ticket| Request::Begin(ticket, call))?;
+        let pending = Pending { requests, ticket, rank, layout, deadline, input, element: PhantomData };
+        if is_overdue && pending.requests.leaves_in_doubt(ticket) {
+            return Err(pending.wait().expect_err("a round in doubt has no result"));
+        }
+        Ok(pending)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::api::input::{self, Index};
 use crate::api::options::Options;
+use crate::api::padded;
 use crate::api::world::World;
 use crate::error::Result;
 use coscatter_base::{Layout, Stats};
@@ -63,6 +64,8 @@ impl World {
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
         let _call = crate::OneCall::enter();
+        let block = padded::inside((layout, self.rank()), &options.ghosts, block);
+        let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
         self.expect_scatter(layout, out.len());
         let answer = input::lend_to_gather((cells, options.first_index), block, out, |input| {
             let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };

@@ -18,13 +18,22 @@ pub struct Options<T> {
     fill: Option<T>,
     pub(crate) deadline: Option<Duration>,
     pub(crate) first_index: u64,
+    pub(crate) ghosts: [u64; 4],
     is_complex: bool,
     is_stored: bool,
 }
 
 impl<T: Element> Default for Options<T> {
     fn default() -> Self {
-        Options { tag: 0, fill: None, deadline: None, first_index: 0, is_complex: false, is_stored: true }
+        Options {
+            tag: 0,
+            fill: None,
+            deadline: None,
+            first_index: 0,
+            ghosts: [0; 4],
+            is_complex: false,
+            is_stored: true,
+        }
     }
 }
 
@@ -74,6 +83,17 @@ impl<T: Element> Options<T> {
     /// ```
     pub fn stored(self, is_stored: bool) -> Self {
         Options { is_stored, ..self }
+    }
+
+    /// The block of a gather is the inside of an array that has so many layers of ghosts on both sides of each axis.
+    ///
+    /// The gather copies it. A scatter ignores this: see [`merge_into_padded`](crate::Scattered::merge_into_padded).
+    pub fn ghosts(self, layers: impl AsRef<[u64]>) -> Self {
+        // A fourth is kept to be refused.
+        Options {
+            ghosts: std::array::from_fn(|axis| layers.as_ref().get(axis).copied().unwrap_or(0)),
+            ..self
+        }
     }
 
     /// What the numbers of a scatter stand for.

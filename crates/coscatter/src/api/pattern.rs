@@ -1,8 +1,10 @@
 //! Indices that stay the same from round to round.
 
-use crate::api::input;
+use crate::api::input::{self, Owner};
 use crate::api::item::Item;
 use crate::api::options::Options;
+use crate::api::padded;
+use crate::api::pending::{Pending, Stay};
 use crate::api::scattered::Scattered;
 use crate::error::{Error, Result};
 use crate::os::spare;
@@ -12,6 +14,7 @@ use coscatter_core::node::Call;
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 /// One rank's indices, given once, for any number of rounds of any operation and type. Cloning is cheap.
 ///
@@ -104,6 +107,55 @@ impl Pattern {
         Scattered::new(&self.requests, self.rank, self.layout(), answer)
     }
 
+    /// Like [`World::begin`](crate::World::begin), with this pattern's layout, indices and first index. Collective.
+    pub fn begin<T: Element>(
+        &self,
+        op: Op,
+        values: impl AsRef<[T]> + Send + 'static,
+        options: Options<T>,
+    ) -> Result<Pending<T>> {
+        self.begin_scatter(Stay::Open, op, values, options)
+    }
+
+    /// [`begin`](Self::begin), with a choice of how the round counts.
+    #[doc(hidden)] // For Python, which waits in steps.
+    pub fn begin_scatter<T: Element>(
+        &self,
+        stay: Stay,
+        op: Op,
+        values: impl AsRef<[T]> + Send + 'static,
+        options: Options<T>,
+    ) -> Result<Pending<T>> {
+        spare::make_room();
+        let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
+        let (owner, input) = Owner::new::<u32, T>([], values, pattern.first_index());
+        self.expect(input.writes().values.shape().1);
+        self.begin_call((Call::Patterned { spec, pattern, input }, stay), options.deadline, Some(owner))
+    }
+
+    /// Like [`refuse`](Self::refuse), in the place of a [`begin`](Self::begin): the failure comes from the wait.
+    #[doc(hidden)] // For the bindings.
+    pub fn begin_refusal(&self, stay: Stay, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
+        spare::make_room();
+        self.begin_call((Call::refusal(why), stay), deadline, None)
+    }
+
+    /// See [`World::await_dropped`](crate::World::await_dropped).
+    #[doc(hidden)]
+    pub fn await_dropped(&self, patience: Duration) -> bool {
+        self.requests.await_dropped(self.job_config.keep as usize - 1, patience)
+    }
+
+    fn begin_call<T: Element>(
+        &self,
+        call: (Call, Stay),
+        deadline: Option<Duration>,
+        input: Option<Owner>,
+    ) -> Result<Pending<T>> {
+        let place = (&self.requests, self.rank, &self.job_config);
+        Pending::begin(place, call, self.layout().clone(), deadline, input)
+    }
+
     /// Like [`World::gather`](crate::World::gather), with this pattern's layout and indices. Collective.
     ///
     /// ```
@@ -134,6 +186,8 @@ impl Pattern {
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
         let _call = crate::OneCall::enter();
+        let block = padded::inside((self.layout(), self.rank()), &options.ghosts, block);
+        let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {
@@ -154,7 +208,7 @@ impl Pattern {
 
     /// Like [`refuse`](Self::refuse), with the deadline of the call whose place it takes.
     #[doc(hidden)] // For the bindings.
-    pub fn refuse_within(&self, why: &str, deadline: Option<std::time::Duration>) -> Error {
+    pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
         self.requests.refuse_within(why, deadline)
     }
 

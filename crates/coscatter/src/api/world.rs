@@ -158,6 +158,10 @@ impl World {
         self.engine.requests.status()
     }
 
+    pub(crate) fn host(&self) -> coscatter_base::Host {
+        self.roster().topology().host(self.rank)
+    }
+
     fn roster(&self) -> Arc<Roster> {
         self.engine.requests.roster().unwrap_or_else(|| self.first_roster.clone())
     }
@@ -242,7 +246,7 @@ impl World {
 
     /// Like [`pattern`](World::pattern), with the index that means cell 0: see [`Options::first_index`].
     pub fn pattern_with<I: Index>(&self, layout: &Layout, cells: &[I], first_index: u64) -> Result<Pattern> {
-        let (requests, host) = (self.engine.requests.clone(), self.roster().topology().host(self.rank));
+        let (requests, host) = (self.engine.requests.clone(), self.host());
         requests.commit_state()?;
         spare::make_room();
         let prepared = crate::with_default_floats(|| {

@@ -17,6 +17,7 @@ mod formats;
 mod fresh_pages;
 mod gathers;
 mod grids;
+mod halos;
 mod housekeeping;
 mod hung_disks;
 mod inputs;

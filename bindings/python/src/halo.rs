@@ -1,0 +1,276 @@
+//! Ghost cells and shared nodes.
+
+use crate::arrays::{Array, item_of, with_index};
+use crate::errors::{add_cause, converted, raise, usage};
+use crate::locking::lock;
+use crate::round::{Argument, Keywords};
+use crate::{convert, grid, waiting};
+use coscatter::{FieldMut, Index, Layout, Op, World};
+use numpy::PyUntypedArray;
+use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
+use numpy::prelude::*;
+use pyo3::prelude::*;
+use pyo3::types::{PyString, PyTuple};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+/// The ghost cells of a grid, from `World.halo`, or the nodes that ranks share, from `World.shared`.
+///
+/// A field is a writeable array with any strides. It has the shape of this rank's box with its ghosts, or a row for each id,
+/// and then perhaps an axis of components. Each call is one round, for any number of fields of one dtype, and stores nothing.
+/// It changes the fields only if it raises nothing, so a call that failed can be made again.
+#[pyclass(frozen, module = "coscatter")]
+pub(crate) struct Halo {
+    halo: coscatter::Halo,
+    /// The world's.
+    deadline: Option<Duration>,
+}
+
+/// An open round of a halo. As a context manager, it is waited for at the end of the block.
+#[pyclass(frozen, module = "coscatter")]
+pub(crate) struct PendingHalo {
+    /// The round, and once that has been waited for, how it ended. Locked only without the GIL.
+    state: Mutex<(Option<coscatter::PendingHalo>, coscatter::Result<()>)>,
+    fields: Py<PyTuple>,
+    deadline: Option<Duration>,
+    process: u32,
+}
+
+impl Halo {
+    pub fn of_grid(
+        (world, deadline): (&World, Option<Duration>),
+        layout: &Layout,
+        ghosts: Argument,
+        periodic: Option<Argument>,
+    ) -> PyResult<Halo> {
+        let axes = layout.dimensions();
+        let layers = ghosts.extract().map(|all| vec![all; axes]).or_else(|_| ghosts.extract::<Vec<u64>>());
+        let layers =
+            layers.map_err(|_| usage(format!("ghosts is {ghosts:?}, not a count or one for each axis")))?;
+        let periodic =
+            if periodic.is_some() { grid::periodic(periodic, axes)? } else { layout.periods().into() };
+        let halo = ghosts.py().detach(|| world.halo(layout, layers, periodic)).map_err(raise)?;
+        Ok(Halo { halo, deadline })
+    }
+
+    /// A complaint about the `ids`, or else how the rounds ended.
+    pub fn of_nodes(
+        (world, deadline): (&World, Option<Duration>),
+        ids: Argument,
+    ) -> PyResult<PyResult<Halo>> {
+        fn meet<I: Index + numpy::Element>(
+            world: &World,
+            ids: &Array,
+        ) -> PyResult<PyResult<coscatter::Halo>> {
+            let lent = ids.lend::<I>()?;
+            let numbers = lent.as_ref();
+            Ok(waiting::blocking(ids.numbers().py(), || world.shared(numbers)))
+        }
+        let ids = Array::of_indices(ids)?;
+        if ids.shape().len() != 1 {
+            return Err(usage(format!("ids has shape {:?}, but must have one dimension", ids.shape())));
+        }
+        Ok(with_index!(ids.ty, meet(world, &ids))?.map(|halo| Halo { halo, deadline }))
+    }
+
+    fn exchange(&self, op: Option<Argument>, fields: &Bound<PyTuple>, keywords: Keywords) -> PyResult<()> {
+        let py = fields.py();
+        match self.arguments(op, fields, keywords)? {
+            Ok((halo, op, mut all)) => waiting::blocking(py, || halo.exchange(op, &mut all.0).map(drop)),
+            Err(complaint) => {
+                let why = complaint.value(py).to_string();
+                let halo =
+                    keywords.deadline_if_sound().map_or(self.halo.clone(), |it| self.halo.deadline(it));
+                waiting::blocking(py, || Err(halo.refuse(&why)))
+                    .inspect_err(|it| add_cause(py, it, complaint))
+            }
+        }
+    }
+
+    fn begin_exchange(
+        &self,
+        op: Option<Argument>,
+        fields: &Bound<PyTuple>,
+        keywords: Keywords,
+    ) -> PyResult<PendingHalo> {
+        let (py, deadline) = (fields.py(), keywords.deadline_if_sound().or(self.deadline));
+        let stay = waiting::for_room(py, deadline, |patience| self.halo.await_dropped(patience))?;
+        let open = match self.arguments(op, fields, keywords)? {
+            Ok((halo, op, mut all)) => py.detach(|| halo.begin_exchange(stay, Ok((op, &mut all.0)))),
+            Err(complaint) => self.halo.begin_exchange(stay, Err(complaint.value(py).to_string())),
+        };
+        let (state, fields) = (Mutex::new((Some(open.map_err(raise)?), Ok(()))), fields.clone().unbind());
+        Ok(PendingHalo { state, fields, deadline, process: std::process::id() })
+    }
+
+    /// The inner error is about the arguments: see [`converted`].
+    fn arguments<'py>(
+        &self,
+        op: Option<Argument>,
+        fields: &Bound<'py, PyTuple>,
+        keywords: Keywords,
+    ) -> PyResult<PyResult<(coscatter::Halo, Option<Op>, Fields<'py>)>> {
+        let convert = || {
+            let halo = self.halo.tag(keywords.tag()?);
+            let halo = keywords.deadline()?.map(|deadline| halo.deadline(deadline)).unwrap_or(halo);
+            let op = op.map(|op| convert::op(&op.str()?.to_cow()?)).transpose()?;
+            Ok((halo, op, Fields::new(fields)?))
+        };
+        // Such arguments run no Python code, and so no signal handler. Listing those would take longer than a small round.
+        let is_plain = keywords.tag.or(keywords.deadline).is_none()
+            && op.is_none_or(|op| op.is_exact_instance_of::<PyString>())
+            && fields.iter().all(|field| field.is_exact_instance_of::<PyUntypedArray>());
+        match is_plain.then(convert) {
+            Some(Ok(arguments)) => Ok(Ok(arguments)),
+            _ => converted(fields.py(), convert),
+        }
+    }
+}
+
+/// A call's arrays, and the references that keep them alive.
+struct Fields<'py>(Vec<FieldMut<'py>>, Vec<Bound<'py, PyAny>>);
+
+impl<'py> Fields<'py> {
+    /// A copy would take the values and then be dropped, so nothing is converted.
+    fn new(given: &Bound<'py, PyTuple>) -> PyResult<Self> {
+        let mut fields = Fields(Vec::new(), Vec::new());
+        for (nth, field) in given.iter().enumerate() {
+            let unfit =
+                || usage(format!("field {nth} (from 0) is no writeable, unmasked array of 32 or 64 bits"));
+            let array = field.cast::<PyUntypedArray>().map_err(|_| unfit())?;
+            let is_masked = !field.is_exact_instance_of::<PyUntypedArray>() && field.hasattr("mask")?;
+            // SAFETY: it is a live array, and we hold the GIL.
+            let object = unsafe { &*_PyArray_GET_ITEM_DATA(array.as_array_ptr()) };
+            let item =
+                item_of(&array.dtype()).filter(|_| object.flags & NPY_ARRAY_WRITEABLE != 0 && !is_masked);
+            let item = item.ok_or_else(unfit)?;
+            let axes = array.shape().iter().copied().zip(array.strides().iter().copied()).collect();
+            // SAFETY: NumPy neither frees nor resizes an array to which we hold a reference.
+            fields.0.push(unsafe { FieldMut::from_raw(object.data.cast(), (item.ty(), item.parts()), axes) });
+            fields.1.push(field);
+        }
+        Ok(fields)
+    }
+}
+
+#[pymethods]
+impl Halo {
+    /// Collective: merges each ghost into the cell that it stands for, or gives each copy of a shared node the total of all.
+    ///
+    /// A cell's own value is one of the terms, and a float sum is exact and rounded once. Ghosts stay as they are.
+    /// After `deadline` seconds it raises InDoubt, and Ctrl-C gives the round up in the same way: see `resume`.
+    #[pyo3(signature = (op, *fields, tag = None, deadline = None))]
+    fn combine<'py>(
+        &self,
+        op: Argument<'_, 'py>,
+        fields: &Bound<'py, PyTuple>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<()> {
+        self.exchange(Some(op), fields, Keywords { tag, deadline, ..Keywords::default() })
+    }
+
+    /// Collective: copies into each ghost the bits of the cell that it stands for.
+    #[pyo3(signature = (*fields, tag = None, deadline = None))]
+    fn fill<'py>(
+        &self,
+        fields: &Bound<'py, PyTuple>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<()> {
+        self.exchange(None, fields, Keywords { tag, deadline, ..Keywords::default() })
+    }
+
+    /// Collective: like `combine`, but returns at once. Bad arguments open a round too, whose `wait` raises RoundFailed.
+    ///
+    /// It copies the values that leave, and `wait` merges them with those that the fields hold by then.
+    /// So the caller may work on every cell meanwhile, but for nodes that other ranks hold too.
+    #[pyo3(signature = (op, *fields, tag = None, deadline = None))]
+    fn begin<'py>(
+        &self,
+        op: Argument<'_, 'py>,
+        fields: &Bound<'py, PyTuple>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<PendingHalo> {
+        self.begin_exchange(Some(op), fields, Keywords { tag, deadline, ..Keywords::default() })
+    }
+
+    /// Collective: like `begin`, for a `fill`.
+    #[pyo3(signature = (*fields, tag = None, deadline = None))]
+    fn begin_fill<'py>(
+        &self,
+        fields: &Bound<'py, PyTuple>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<PendingHalo> {
+        self.begin_exchange(None, fields, Keywords { tag, deadline, ..Keywords::default() })
+    }
+
+    /// Waits again for this halo's oldest round that was left in doubt, and changes the fields if it committed.
+    ///
+    /// Call it before any other collective call. If it raises RoundFailed, the next call is the retry.
+    #[pyo3(signature = (*fields, deadline = None))]
+    fn resume(&self, fields: &Bound<'_, PyTuple>, deadline: Option<f64>) -> PyResult<()> {
+        let deadline = deadline.map(convert::duration).transpose()?;
+        let halo = deadline.map_or(self.halo.clone(), |it| self.halo.deadline(it));
+        let Fields(all, _alive) = Fields::new(fields)?;
+        waiting::blocking(fields.py(), || halo.resume(all).map(drop))
+    }
+
+    /// The memory that it holds between rounds. It is the program's own, outside the budget.
+    #[getter]
+    fn bytes(&self) -> usize {
+        self.halo.bytes()
+    }
+}
+
+impl PendingHalo {
+    /// A thread that waited at a fork has left the child's lock held for good.
+    fn state(&self) -> Option<MutexGuard<'_, (Option<coscatter::PendingHalo>, coscatter::Result<()>)>> {
+        (std::process::id() == self.process).then(|| lock(&self.state))
+    }
+
+    fn poll(&self, py: Python<'_>, patience: Option<Duration>) -> PyResult<bool> {
+        waiting::poll(py, patience, |slice| {
+            self.state().is_none_or(|state| state.0.as_ref().is_none_or(|open| open.ready_within(slice)))
+        })
+    }
+}
+
+#[pymethods]
+impl PendingHalo {
+    /// Waits at most `patience` seconds, and says whether `wait` would now return at once.
+    #[pyo3(signature = (patience = 0.0))]
+    fn ready(&self, py: Python<'_>, patience: f64) -> PyResult<bool> {
+        self.poll(py, Some(convert::duration(patience)?))
+    }
+
+    /// Changes the fields, once, if the round commits. Raises RoundFailed, or InDoubt after `deadline` seconds.
+    ///
+    /// After Ctrl-C the round is still open, and can be waited for again.
+    #[pyo3(signature = (deadline = None))]
+    fn wait(&self, py: Python<'_>, deadline: Option<f64>) -> PyResult<()> {
+        coscatter::check_not_in_callback().map_err(raise)?;
+        self.poll(py, deadline.map(convert::duration).transpose()?.or(self.deadline))?;
+        let mut fields = Fields::new(self.fields.bind(py));
+        let all = fields.as_mut().map(|it| &mut it.0[..]).map_err(|why| why.value(py).to_string());
+        let ended = py.detach(|| {
+            let (open, outcome) = &mut *self.state()?;
+            if open.is_some() {
+                *outcome = coscatter::PendingHalo::wait_in(open, all, Some(Duration::ZERO)).map(drop);
+            }
+            Some(outcome.clone())
+        });
+        ended.ok_or_else(|| usage("this round belongs to the process that began it"))?.map_err(raise)
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __exit__(&self, kind: Argument, _error: Argument, _traceback: Argument) -> PyResult<()> {
+        let is_open = kind.py().detach(|| self.state().is_some_and(|state| state.0.is_some()));
+        if kind.is_none() && is_open { self.wait(kind.py(), None) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,240 @@
+//! The caller's strided arrays: the check of their shapes, and the loops that read and write listed cells.
+//!
+//! Invariant: [`Fields`] are made only for arrays of a halo's own [`Shape`], within which all of that halo's points lie.
+
+use coscatter_base::{BadInput, HaloSpec, Op, Order, Type};
+use coscatter_data::combine::Element;
+use std::marker::PhantomData;
+
+/// So many cells are handled at a time, whose values and offsets stay in the first-level cache.
+pub(super) const BATCH: usize = 256;
+
+/// An array of the caller's that a halo reads and writes in place.
+///
+/// A slice, a `Vec` or an array converts into one: it holds a box and its ghosts in the layout's order, with the components innermost.
+#[derive(Debug)]
+pub struct FieldMut<'a> {
+    first: *mut u8,
+    ty: Type,
+    /// The numbers in an item, which are next to each other.
+    parts: usize,
+    /// Each one's extent, and its stride in bytes. None if they would leave the slice.
+    axes: Option<Vec<(usize, isize)>>,
+    values: PhantomData<&'a mut [u8]>,
+}
+
+// SAFETY: it stands for an exclusive slice of numbers.
+unsafe impl Send for FieldMut<'_> {}
+
+impl<'a> FieldMut<'a> {
+    /// The array of that `shape` which begins with `values`, and whose neighbours along each axis are `strides` values apart.
+    ///
+    /// Its axes are those of the grid, and then one for the components, if there are several. It is bad input if it leaves `values`.
+    pub fn strided<T: Element>(values: &'a mut [T], shape: &[usize], strides: &[usize]) -> Self {
+        let axes = || shape.iter().copied().zip(strides.iter().copied());
+        let last = axes().try_fold(0_usize, |at, (extent, stride)| {
+            at.checked_add(extent.saturating_sub(1).checked_mul(stride)?)
+        });
+        let fits = shape.len() == strides.len()
+            && (shape.contains(&0) || last.is_some_and(|last| last < values.len()));
+        let in_bytes = |(extent, stride): (_, usize)| (extent, stride.wrapping_mul(size_of::<T>()) as isize);
+        let (first, axes) = (values.as_mut_ptr().cast(), fits.then(|| axes().map(in_bytes).collect()));
+        FieldMut { first, ty: T::TYPE, parts: 1, axes, values: PhantomData }
+    }
+
+    /// Items of so many `parts`, with an extent and a stride in bytes for each of the `axes`.
+    ///
+    /// # Safety
+    /// Every item can be read and written while this lives. They need not be aligned.
+    #[doc(hidden)] // For the bindings.
+    pub unsafe fn from_raw(first: *mut u8, (ty, parts): (Type, usize), axes: Vec<(usize, isize)>) -> Self {
+        FieldMut { first, ty, parts, axes: Some(axes), values: PhantomData }
+    }
+}
+
+impl<'a, T: Element> From<&'a mut [T]> for FieldMut<'a> {
+    fn from(values: &'a mut [T]) -> Self {
+        let shape = [values.len()];
+        FieldMut::strided(values, &shape, &[1])
+    }
+}
+
+impl<'a, T: Element> From<&'a mut Vec<T>> for FieldMut<'a> {
+    fn from(values: &'a mut Vec<T>) -> Self {
+        values.as_mut_slice().into()
+    }
+}
+
+impl<'a, T: Element, const N: usize> From<&'a mut [T; N]> for FieldMut<'a> {
+    fn from(values: &'a mut [T; N]) -> Self {
+        values.as_mut_slice().into()
+    }
+}
+
+/// A cell in one of a field's arrays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Point {
+    pub array: u32,
+    pub at: [u32; 3],
+}
+
+/// What each field of a halo must be: one array for each of the rank's boxes.
+pub(super) struct Shape {
+    /// Each one's extents, with the ghosts, and whether its box is empty.
+    pub arrays: Vec<(Vec<usize>, bool)>,
+    /// How an array that is one row holds its cells, and how many values it has for each.
+    pub order: Order,
+    pub components: usize,
+}
+
+/// One value of each cell of an array.
+#[derive(Clone, Copy, PartialEq)]
+struct Column {
+    first: *mut u8,
+    strides: [isize; 3],
+}
+
+impl Shape {
+    /// The strides of a field's `nth` array, and the number and the stride of its components.
+    fn check(&self, nth: usize, axes: &[(usize, isize)]) -> Result<([isize; 3], (usize, isize)), String> {
+        let ((due, is_empty), mut strides) = (&self.arrays[nth], [0; 3]);
+        let (cells, dimensions) = (due.iter().product::<usize>(), due.len());
+        let has_no_items = axes.iter().any(|axis| axis.0 == 0);
+        if !has_no_items && axes.iter().any(|&(extent, stride)| extent > 1 && stride == 0) {
+            return Err("has a stride of 0, so that its cells share their memory".into());
+        }
+        let is_excused = *is_empty && has_no_items;
+        let components = match axes {
+            &[(values, stride)] if is_excused || Some(values) == cells.checked_mul(self.components) => {
+                let mut step = stride.wrapping_mul(self.components as isize);
+                for nth in 0..dimensions {
+                    let axis = if self.order == Order::C { dimensions - 1 - nth } else { nth };
+                    (strides[axis], step) = (step, step.wrapping_mul(due[axis] as isize));
+                }
+                return Ok((strides, (self.components, stride)));
+            }
+            _ if axes.len() == dimensions => (1, 0),
+            _ if axes.len() == dimensions + 1 => axes[dimensions],
+            _ => (0, 0),
+        };
+        let has_extents = is_excused || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
+        if !has_extents || components.0 == 0 || (self.components > 1 && components.0 != self.components) {
+            let found = Vec::from_iter(axes.iter().map(|axis| axis.0));
+            let due = Vec::from_iter(due.iter().chain(Some(&self.components).filter(|&&it| it > 1)));
+            return Err(format!("has the shape {found:?}, but this rank's halo needs {due:?}"));
+        }
+        strides.iter_mut().zip(&axes[..dimensions]).for_each(|(stride, axis)| *stride = axis.1);
+        Ok((strides, components))
+    }
+}
+
+/// The checked fields of one call.
+pub struct Fields<'a> {
+    pub(super) spec: HaloSpec,
+    shape: &'a Shape,
+    /// By array: each value of a cell.
+    columns: Vec<Vec<Column>>,
+    /// By value: whether its offsets from the first array's column are those of the value before.
+    is_like_last: Vec<bool>,
+}
+
+impl<'a> Fields<'a> {
+    /// The most values that a cell may have in all fields together.
+    const MOST_WIDTH: usize = 4096;
+
+    pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
+        let arrays = shape.arrays.len();
+        let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
+        if !all.len().is_multiple_of(arrays) {
+            return Err(format!("it gave {} arrays, but a field has {arrays}, one for each box", all.len()));
+        }
+        let mut columns = vec![Vec::new(); arrays];
+        for (nth, field) in all.iter().enumerate() {
+            let complain = |why: String| format!("field {} (from 0) {why}", nth / arrays);
+            let axes = field.axes.as_ref().ok_or_else(|| complain("does not lie within its slice".into()))?;
+            let (strides, (components, step)) = shape.check(nth % arrays, axes).map_err(complain)?;
+            let (columns, values) = (&mut columns[nth % arrays], components.saturating_mul(field.parts));
+            if field.ty != ty {
+                return Err(complain(format!("holds {:?}, but the first holds {ty:?}", field.ty)));
+            } else if values > Fields::MOST_WIDTH - columns.len() {
+                return Err(format!("its fields have over {} values a cell", Fields::MOST_WIDTH));
+            } else if op.is_some_and(|op| !values.is_multiple_of(op.operand_entries())) {
+                return Err(BadInput::Unpaired { components: values as u32 }.to_string());
+            }
+            columns.extend((0..values).map(|value| {
+                let item = field.first.wrapping_offset(step.wrapping_mul((value / field.parts) as isize));
+                Column { first: item.wrapping_add(value % field.parts * ty.bytes()), strides }
+            }));
+        }
+        let width = columns[0].len();
+        if columns.iter().any(|it| it.len() != width) {
+            return Err("the arrays of a field differ in their components".into());
+        } else if op.is_some_and(Op::is_bitwise) && ty.is_float() {
+            return Err(BadInput::BitwiseOnFloats.to_string());
+        }
+        let place = |its: &[Column], value: usize| {
+            (its[value].first.addr().wrapping_sub(columns[0][value].first.addr()), its[value].strides)
+        };
+        let is_like_last = (0..width)
+            .map(|value| value > 0 && columns.iter().all(|its| place(its, value) == place(its, value - 1)))
+            .collect();
+        Ok(Fields { spec: HaloSpec { op, ty, width: width as u32 }, shape, columns, is_like_last })
+    }
+
+    /// What the call computes.
+    pub fn spec(&self) -> HaloSpec {
+        self.spec
+    }
+
+    pub(super) fn width(&self) -> usize {
+        self.spec.width as usize
+    }
+
+    pub(super) fn have(&self, shape: &Shape) -> bool {
+        std::ptr::eq(self.shape, shape)
+    }
+
+    /// Gives `visit` the place in `values`, and the address, of each value of the `points`. A cell's are next to each other.
+    #[inline(always)]
+    fn for_each(&self, points: &[Point], values: &mut [u64], visit: impl Fn(&mut u64, *mut u8)) {
+        let (width, mut offsets) = (self.width(), [0; BATCH]);
+        for (points, values) in points.chunks(BATCH).zip(values.chunks_mut(BATCH * width)) {
+            for (value, &is_like_last) in self.is_like_last.iter().enumerate() {
+                let base = self.columns[0][value].first.expose_provenance();
+                for (offset, point) in offsets.iter_mut().zip(if is_like_last { &[] } else { points }) {
+                    let Column { first, strides } = self.columns[point.array as usize][value];
+                    let within: isize = (0..3).map(|axis| point.at[axis] as isize * strides[axis]).sum();
+                    *offset = first.expose_provenance().wrapping_sub(base).wrapping_add_signed(within);
+                }
+                for (cell, offset) in values.chunks_exact_mut(width).zip(&offsets[..points.len()]) {
+                    visit(
+                        &mut cell[value],
+                        std::ptr::with_exposed_provenance_mut(base.wrapping_add(*offset)),
+                    );
+                }
+            }
+        }
+    }
+
+    /// Reads the bits of the values at a halo's own `points`.
+    pub(super) fn load(&self, points: &[Point], bits: &mut [u64]) {
+        // SAFETY: by the module's invariant.
+        unsafe {
+            match self.spec.ty.bytes() {
+                4 => self.for_each(points, bits, |bits, at| *bits = at.cast::<u32>().read_unaligned().into()),
+                _ => self.for_each(points, bits, |bits, at| *bits = at.cast::<u64>().read_unaligned()),
+            }
+        }
+    }
+
+    /// The inverse of [`load`](Self::load).
+    pub(super) fn store(&mut self, points: &[Point], bits: &mut [u64]) {
+        // SAFETY: by the module's invariant.
+        unsafe {
+            match self.spec.ty.bytes() {
+                4 => self.for_each(points, bits, |bits, at| at.cast::<u32>().write_unaligned(*bits as u32)),
+                _ => self.for_each(points, bits, |bits, at| at.cast::<u64>().write_unaligned(*bits)),
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The halo of a grid, from its layout alone: each box is grown, shifted by whole periods, and intersected with the others.
+//!
+//! Invariant: every rank walks all overlaps in the same order, and so gives each the same slots.
+
+use super::Halo;
+use super::fields::{Point, Shape};
+use super::schedule::{Schedule, reserve};
+use coscatter_base::{Cuboid, Layout, Order, mix};
+use coscatter_data::combine::NoMemory;
+use std::array::from_fn;
+
+/// An axis may have so many layers even if it has fewer cells, as in a 3-D code that is run on a plane.
+const LAYERS_OF_ANY_AXIS: u64 = 16;
+
+/// A grid, and how far its boxes are grown.
+struct Padding {
+    layout: Layout,
+    boxes: Vec<(usize, Cuboid)>,
+    ghosts: [u64; 3],
+}
+
+/// Cells that are ghosts of one box and belong to another. For each, its number and where they begin in its array.
+struct Overlap {
+    ghost: (usize, [u64; 3]),
+    owned: (usize, [u64; 3]),
+    extents: [u64; 3],
+}
+
+impl Halo {
+    /// That of `rank`, whose arrays have so many layers of `ghosts` on both sides of each axis.
+    pub fn of_grid(layout: &Layout, rank: usize, ghosts: &[u64], periodic: &[bool]) -> Result<Halo, String> {
+        let (shape, components) = (layout.shape(), layout.components() as usize);
+        if ghosts.len() != shape.len() || periodic.len() != shape.len() {
+            return Err(format!(
+                "a grid of shape {shape:?} has not the axes of {ghosts:?} ghosts and {periodic:?}"
+            ));
+        } else if ghosts.iter().zip(shape).any(|(&layers, &extent)| layers > extent.max(LAYERS_OF_ANY_AXIS)) {
+            return Err(format!(
+                "{ghosts:?} layers of ghosts are more than a grid of shape {shape:?} has cells"
+            ));
+        } else if components == 0 {
+            return Err("a cell must have a component".into());
+        }
+        let layout = match layout.is_grid() {
+            true => Ok(layout.clone()),
+            false => Layout::grid(shape, (0..layout.ranks()).map(|rank| layout.box_of(rank)), Order::C),
+        };
+        let layout = layout.map_err(|error| error.to_string())?.with_components(1).periodic(periodic);
+        let digest = ghosts.iter().fold(layout.digest(), |digest, layers| mix(digest ^ layers));
+        let (boxes, ghosts) = (layout.cuboids(), from_fn(|axis| ghosts.get(axis).copied().unwrap_or(0)));
+        let mut arrays = Vec::new();
+        for (owner, its) in &boxes {
+            let grown = |axis| its.extent(axis).saturating_add(2 * ghosts[axis]) as usize;
+            let extents = Vec::from_iter((0..shape.len()).map(grown));
+            if extents.iter().try_fold(1_u32, |all, &it| all.checked_mul(it.try_into().ok()?)).is_none() {
+                return Err(format!(
+                    "a box of rank {owner} has {extents:?} cells with its ghosts: over 2^32"
+                ));
+            }
+            arrays.extend((*owner == rank).then_some((extents, its.volume() == 0)));
+        }
+        let shape = Shape { arrays, order: layout.order(), components };
+        let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank).map_err(super::lack)?;
+        Ok(Halo::new(shape, digest, combine, Some(fill)))
+    }
+}
+
+impl Padding {
+    /// Those of a combine and of a fill.
+    fn schedules(&self, rank: usize) -> Result<[Schedule; 2], NoMemory> {
+        let mut schedules: [Schedule; 2] = Default::default();
+        schedules.iter_mut().for_each(|it| it.slots = vec![0; self.layout.ranks()]);
+        let first_box = self.boxes.partition_point(|it| it.0 < rank);
+        for Overlap { ghost, owned, extents } in (0..self.boxes.len()).flat_map(|nth| self.overlaps(nth)) {
+            let cells: u64 = extents.iter().product();
+            for (schedule, (from, to)) in schedules.iter_mut().zip([(ghost, owned), (owned, ghost)]) {
+                let receiver = self.boxes[to.0].0;
+                let slots = schedule.slots[receiver]..schedule.slots[receiver] + cells;
+                schedule.slots[receiver] = slots.end;
+                if self.boxes[from.0].0 == rank {
+                    schedule.targets.push((receiver, slots));
+                    reserve(&mut schedule.sends, cells as usize)?;
+                    schedule.sends.extend(self.points(from.0 - first_box, from.1, extents));
+                }
+            }
+        }
+        // What a rank sends in one direction is, in the same order, what its slots stand for in the other.
+        let [combine, fill] = &mut schedules;
+        self.receive(combine, &fill.sends)?;
+        self.receive(fill, &combine.sends)?;
+        Ok(schedules)
+    }
+
+    /// Gives each of the `cells` the slot of its place in that list. They are taken in the order of their memory.
+    fn receive(&self, schedule: &mut Schedule, cells: &[Point]) -> Result<(), NoMemory> {
+        let (mut slots, axes) = (Vec::new(), self.slowest_first());
+        reserve(&mut slots, cells.len())?;
+        slots.extend(0..cells.len());
+        slots.sort_unstable_by_key(|&slot| (cells[slot].array, axes.map(|axis| cells[slot].at[axis])));
+        let mut alike = slots.chunk_by(|&a, &b| cells[a] == cells[b]);
+        alike.try_for_each(|slots| schedule.receive([cells[slots[0]]].into_iter(), slots.iter().copied()))
+    }
+
+    fn slowest_first(&self) -> [usize; 3] {
+        if self.layout.order() == Order::C { [0, 1, 2] } else { [2, 1, 0] }
+    }
+
+    fn points(&self, array: usize, start: [u64; 3], extents: [u64; 3]) -> impl Iterator<Item = Point> {
+        // Either order is its own inverse.
+        let axes = self.slowest_first();
+        product(axes.map(|axis| (start[axis] as u32..(start[axis] + extents[axis]) as u32).collect()))
+            .map(move |at| Point { array: array as u32, at: axes.map(|axis| at[axis]) })
+    }
+
+    /// Where the ghosts of the `nth` box lie in boxes, its own too.
+    fn overlaps(&self, nth: usize) -> Vec<Overlap> {
+        let (its, mut overlaps) = (&self.boxes[nth].1, Vec::new());
+        if its.volume() == 0 {
+            return overlaps;
+        }
+        for pieces in product(from_fn(|axis| self.pieces(its, axis))) {
+            let region = Cuboid { start: pieces.map(|it| it[1]), end: pieces.map(|it| it[2]) };
+            for other in self.layout.cuboids_meeting(&region) {
+                let theirs = &self.boxes[other].1;
+                let common = theirs.intersection(&region);
+                let ghost = (nth, from_fn(|axis| common.start[axis] - region.start[axis] + pieces[axis][0]));
+                let owned =
+                    (other, from_fn(|axis| common.start[axis] - theirs.start[axis] + self.ghosts[axis]));
+                if ghost != owned {
+                    overlaps.push(Overlap { ghost, owned, extents: from_fn(|axis| common.extent(axis)) });
+                }
+            }
+        }
+        overlaps
+    }
+
+    /// Cuts an axis of a grown box where it wraps. Gives where each piece begins in the array, and begins and ends in the grid.
+    fn pieces(&self, its: &Cuboid, axis: usize) -> Vec<[u64; 3]> {
+        let (extent, layers) = (self.layout.shape().get(axis).map_or(1, |&it| it.into()), self.ghosts[axis]);
+        let start = i128::from(its.start[axis]) - i128::from(layers);
+        let end = i128::from(its.end[axis]) + i128::from(layers);
+        let periods = match self.layout.periods().get(axis) {
+            Some(true) => start.div_euclid(extent)..=(end - 1).div_euclid(extent),
+            _ => 0..=0,
+        };
+        let piece = |origin: i128| {
+            let (from, to) = (start.max(origin), end.min(origin + extent));
+            [from - start, from - origin, to - origin].map(|it| it as u64)
+        };
+        periods.map(|period| piece(period * extent)).collect()
+    }
+}
+
+/// Each way to take one item of each list. The last varies fastest.
+fn product<T: Copy>([a, b, c]: [Vec<T>; 3]) -> impl Iterator<Item = [T; 3]> {
+    (0..a.len() * b.len() * c.len())
+        .map(move |nth| [a[nth / c.len() / b.len()], b[nth / c.len() % b.len()], c[nth % c.len()]])
+}

@@ -1,0 +1,108 @@
+//! The halo of nodes that several ranks hold, found by a rendezvous: the rank that an id hashes to tells its holders of each other.
+//!
+//! Each holder then sends its copies to every other, so that one round gives all of them all terms.
+//!
+//! Invariant: two neighbours list the ids that they share in rising order, and so agree on the slot of each copy.
+
+use super::Halo;
+use super::fields::{Point, Shape};
+use super::schedule::{Schedule, push, reserve};
+use coscatter_base::{Order, mix};
+use coscatter_data::combine::NoMemory;
+
+/// By rank: the words for it, or from it.
+pub type Lists = Vec<Vec<u64>>;
+
+/// One rank's part in finding who shares what. Between two of its steps, the caller has all ranks exchange their [`Lists`].
+pub struct Rendezvous {
+    ranks: usize,
+    /// Each node's id and place, in that order.
+    nodes: Vec<[u64; 2]>,
+    /// By rank: the copies that go to it, and the first slot of those that come from it.
+    neighbours: Vec<[u64; 2]>,
+    schedule: Schedule,
+}
+
+impl Rendezvous {
+    /// For fewer than 2^32 `ids`. The lists have each distinct one, and how often this rank holds it.
+    pub fn begin(
+        ids: &mut dyn ExactSizeIterator<Item = u64>,
+        ranks: usize,
+    ) -> Result<(Rendezvous, Lists), NoMemory> {
+        let (mut nodes, mut lists) = (Vec::new(), vec![Vec::new(); ranks]);
+        u32::try_from(ids.len()).map_err(|_| NoMemory(usize::MAX))?;
+        reserve(&mut nodes, ids.len())?;
+        nodes.extend(ids.zip(0..).map(<[u64; 2]>::from));
+        nodes.sort_unstable();
+        for copies in nodes.chunk_by(|a, b| a[0] == b[0]) {
+            let home = &mut lists[(mix(copies[0][0]) % ranks as u64) as usize];
+            push(home, copies[0][0]).and(push(home, copies.len() as u64))?;
+        }
+        Ok((Rendezvous { ranks, nodes, neighbours: Vec::new(), schedule: Schedule::default() }, lists))
+    }
+
+    /// As the home of some ids, tells each holder of one about each other holder: the id, and that rank with its copies.
+    pub fn introduce(&self, claims: Lists) -> Result<Lists, NoMemory> {
+        let (mut holders, mut lists) = (Vec::new(), vec![Vec::new(); self.ranks]);
+        for (rank, claims) in (0_u64..).zip(claims) {
+            reserve(&mut holders, claims.len() / 2)?;
+            holders.extend(claims.as_chunks().0.iter().map(|&[id, copies]| [id, rank << 32 | copies]));
+        }
+        holders.sort_unstable();
+        for holders in holders.chunk_by(|a, b| a[0] == b[0]) {
+            for told in holders {
+                let list = &mut lists[(told[1] >> 32) as usize];
+                reserve(list, 2 * holders.len())?;
+                list.extend(holders.iter().filter(|&other| other != told).flatten());
+            }
+        }
+        Ok(lists)
+    }
+
+    /// Gives the neighbours their slots. The lists tell each rank where its own begin, how many there are in all, and a digest.
+    pub fn allot(&mut self, introductions: Lists) -> Result<Lists, NoMemory> {
+        let mut shared = vec![Vec::new(); self.ranks];
+        for &[id, holder] in introductions.iter().flat_map(|list| list.as_chunks().0) {
+            push(&mut shared[(holder >> 32) as usize], [id, holder & u64::from(u32::MAX)])?;
+        }
+        drop(introductions);
+        let point = |node: &[u64; 2]| Point { array: 0, at: [node[1] as u32, 0, 0] };
+        let (mut slots, sends, mut digest) = (Vec::new(), &mut self.schedule.sends, 0);
+        for mut ids in shared {
+            let (sent, first_slot) = (sends.len(), slots.len());
+            ids.sort_unstable();
+            for [id, copies] in ids {
+                with_id(&self.nodes, id).iter().try_for_each(|node| push(sends, point(node)))?;
+                (slots.len() as u64..)
+                    .take(copies as usize)
+                    .try_for_each(|slot| push(&mut slots, [id, slot]))?;
+                digest = mix(digest ^ id).wrapping_add(copies);
+            }
+            self.neighbours.push([(sends.len() - sent) as u64, first_slot as u64]);
+            digest = mix(digest).wrapping_add(1);
+        }
+        slots.sort_unstable();
+        for copies in self.nodes.chunk_by(|a, b| a[0] == b[0]) {
+            let theirs = with_id(&slots, copies[0][0]).iter().map(|slot| slot[1] as usize);
+            self.schedule.receive(copies.iter().map(point), theirs)?;
+        }
+        Ok(self.neighbours.iter().map(|it| vec![it[1], slots.len() as u64, digest]).collect())
+    }
+
+    /// Its digest is of what all ranks share, so that no round mixes two halos whose slots mean different nodes.
+    pub fn finish(mut self, allotments: Lists) -> Halo {
+        let mut digest = 0;
+        for (rank, (allotted, [copies, _])) in allotments.iter().zip(self.neighbours).enumerate() {
+            self.schedule.targets.extend((copies > 0).then_some((rank, allotted[0]..allotted[0] + copies)));
+            self.schedule.slots.push(allotted[1]);
+            digest = mix(digest ^ allotted[2]);
+        }
+        let shape = Shape { arrays: vec![(vec![self.nodes.len()], false)], order: Order::C, components: 1 };
+        Halo::new(shape, digest, self.schedule, None)
+    }
+}
+
+fn with_id(sorted: &[[u64; 2]], id: u64) -> &[[u64; 2]] {
+    let rest = &sorted[sorted.partition_point(|it| it[0] < id)..];
+    &rest[..rest.iter().take_while(|it| it[0] == id).count()]
+}

@@ -1,0 +1,79 @@
+//! A rank's block as the inside of an array that has ghost cells round it.
+
+use crate::api::scattered::Scattered;
+use crate::error::{Error, Result};
+use coscatter_base::{Layout, Order};
+use coscatter_data::combine::Element;
+use std::borrow::Cow;
+use std::ops::Range;
+
+/// Where each row of the box of `rank` lies, in an array of so many `values` that has these layers of `ghosts`.
+fn rows(
+    (layout, rank): (&Layout, usize),
+    ghosts: &[u64],
+    values: usize,
+) -> Result<impl Iterator<Item = Range<usize>> + Clone + use<>, String> {
+    let its = layout.box_of(rank);
+    if ghosts.iter().skip(its.len()).any(|&layers| layers > 0) {
+        return Err(format!("there are {ghosts:?} ghosts, but the layout has {} axes", its.len()));
+    }
+    // Each axis's layers and extent, the slowest first.
+    let mut axes = [(0, 1); 3];
+    for (axis, range) in its.iter().enumerate() {
+        let place = if layout.order() == Order::C { 3 - its.len() + axis } else { 2 - axis };
+        axes[place] = (ghosts.get(axis).map_or(0, |&it| it as usize), (range.end - range.start) as usize);
+    }
+    let grown = axes.map(|(layers, extent)| layers.saturating_mul(2).saturating_add(extent));
+    let components = layout.components() as usize;
+    let due = grown.iter().fold(components, |all, &it| all.saturating_mul(it));
+    let [slow, middle, fast] = axes;
+    let count = if fast.1 == 0 { 0 } else { slow.1.saturating_mul(middle.1) };
+    if values != due && count > 0 {
+        return Err(format!("the array has {values} values, but this rank's box and its ghosts have {due}"));
+    }
+    Ok((0..count).map(move |row| {
+        let cell = ((row / middle.1 + slow.0) * grown[1] + row % middle.1 + middle.0) * grown[2] + fast.0;
+        cell * components..(cell + fast.1) * components
+    }))
+}
+
+/// The block within `padded`, which is a copy unless there are no ghosts.
+pub(crate) fn inside<'a, T: Element>(
+    place: (&Layout, usize),
+    ghosts: &[u64],
+    padded: &'a [T],
+) -> Result<Cow<'a, [T]>, String> {
+    if ghosts.iter().all(|&layers| layers == 0) {
+        return Ok(padded.into());
+    }
+    let (rows, mut block) = (rows(place, ghosts, padded.len())?, Vec::new());
+    let values = rows.clone().map(|row| row.len()).sum();
+    block.try_reserve_exact(values).map_err(|_| format!("there is no memory to copy {values} values"))?;
+    rows.for_each(|row| block.extend_from_slice(&padded[row]));
+    Ok(block.into())
+}
+
+impl<T: Element> Scattered<T> {
+    /// Like [`merge_into`](Self::merge_into), into an array with so many layers of `ghosts` on both sides of each axis.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let mut depth = [1.0; 4];
+    /// world.scatter(&Layout::blocks(2, 1), Sum, &[0_u32], &[0.5])?.merge_into_padded(&mut depth, [1])?;
+    /// assert_eq!(depth, [1.0, 1.5, 1.0, 1.0]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn merge_into_padded(&self, padded: &mut [T], ghosts: impl AsRef<[u64]>) -> Result<()> {
+        let (place, ghosts) = ((self.layout(), self.rank()), ghosts.as_ref());
+        let unfit = |why| Error::Usage(format!("cannot merge round {}: {why}", self.round()));
+        let Cow::Owned(mut block) = inside(place, ghosts, padded).map_err(unfit)? else {
+            return self.merge_into(padded);
+        };
+        self.merge_into(&mut block)?;
+        for (nth, row) in rows(place, ghosts, padded.len()).map_err(unfit)?.enumerate() {
+            padded[row.clone()].copy_from_slice(&block[nth * row.len()..][..row.len()]);
+        }
+        Ok(())
+    }
+}

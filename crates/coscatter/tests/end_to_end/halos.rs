@@ -1,0 +1,85 @@
+//! Ghost cells and shared nodes. The simulator and the bindings' tests check their answers on many meshes.
+
+use crate::harness::threads::job;
+use coscatter::{Error, Fault, FieldMut, Layout, Options, Order, Rank, Sum};
+use std::sync::Barrier;
+use std::time::Duration;
+
+#[test]
+fn a_halo_round_in_doubt_changes_no_field_until_it_is_resumed_and_then_only_once() {
+    let barrier = Barrier::new(3);
+    let counts = job(&[2, 1], |world| {
+        let (halo, mut field) =
+            (world.halo(&Layout::blocks(3, 3), [1], [true]).unwrap(), [1e17, 1.0, 16.0 - 1e17]);
+        let (mut patience, mut commits, mut resumed) = (Duration::from_micros(10), 0, 0);
+        for _ in 0..100 {
+            let (before, others) =
+                (field, (world.rank() != 1).then(|| halo.begin(Sum, [&mut field]).unwrap()));
+            barrier.wait();
+            let mut outcome = match others {
+                Some(pending) => pending.wait([&mut field]),
+                None => halo.deadline(patience).combine(Sum, [&mut field]),
+            };
+            if let Err(Error::InDoubt { .. }) = outcome {
+                assert_eq!(field, before);
+                assert!(matches!(halo.resume([&mut [0_i32; 3]]), Err(Error::Usage(_))));
+                outcome = halo.resume([&mut field]);
+                resumed += u32::from(outcome.is_ok());
+            }
+            // To give up too soon fails the round, so this homes in on the time between the vote and the outcome.
+            patience = patience.mul_f64(if outcome.is_ok() { 0.8 } else { 1.3 });
+            commits += u32::from(outcome.is_ok());
+            assert!(
+                outcome.err().is_none_or(|error| error.fault() == Some(&Fault::GaveUp { rank: Rank(1) }))
+            );
+            assert!(matches!(halo.resume([&mut field]), Err(Error::Usage(_))));
+            assert_eq!((field[1], world.last_committed()), (f64::from(1 + 16 * commits), None));
+        }
+        println!("{resumed} of {commits} commits were resumed");
+        commits
+    });
+    assert!(counts[0] > 0 && counts == [counts[0]; 3], "{counts:?}");
+}
+
+#[test]
+fn a_strided_field_that_leaves_its_slice_fails_the_round_everywhere() {
+    job(&[1, 1], |world| {
+        let (nodes, mut values) = (world.shared(&[7_u32, 8]).unwrap(), [1, 2, 3, 4, 5]);
+        let error = nodes.combine(Sum, [FieldMut::strided(&mut values, &[2, 2], &[3 + world.rank(), 1])]);
+        assert!(matches!(error.unwrap_err().fault(), Some(Fault::BadInput { rank: Rank(1), .. })));
+        nodes.combine(Sum, [FieldMut::strided(&mut values, &[2, 2], &[3, 1])]).unwrap();
+        assert_eq!(values, [2, 4, 3, 8, 10]);
+    });
+}
+
+#[test]
+fn shared_nodes_with_the_same_counts_but_other_ids_are_a_mismatch() {
+    job(&[2, 1], |world| {
+        let both = [7_u32, 8].map(|id| world.shared(&[id]).unwrap());
+        let error = both[world.rank() / 2].combine(Sum, [&mut [1]]).unwrap_err();
+        assert!(matches!(error.fault(), Some(Fault::Mismatch { rank: Rank(2), .. })), "{error}");
+    });
+}
+
+#[test]
+fn a_merge_and_a_gather_take_the_inside_of_a_padded_array_in_either_order() {
+    job(&[1, 1], |world| {
+        for (order, strides) in [(Order::C, [3 * 8, 8, 1]), (Order::Fortran, [1, 4, 4 * 3])] {
+            let grid = Layout::even_grid([4, 3, 4], [2, 1, 1], order).unwrap().with_components(2);
+            let (cell, ghosts) = ([3 - 2 * world.rank(), 2, 1], [1, 0, 2]);
+            let (mut padded, mut due, mut out) = (vec![1; 4 * 3 * 8 * 2], vec![1; 4 * 3 * 8 * 2], [0; 2]);
+            world
+                .scatter(&grid, Sum, &cell, &[5, 6])
+                .unwrap()
+                .merge_into_padded(&mut padded, ghosts)
+                .unwrap();
+            due[2 * (2 * strides[0] + 2 * strides[1] + 3 * strides[2])..][..2].copy_from_slice(&[6, 7]);
+            let options = Options::new().ghosts(ghosts);
+            world.gather_into(&grid, &padded, &cell, &mut out, options).unwrap();
+            assert_eq!((&padded, out), (&due, [6, 7]));
+            let error =
+                world.gather_into(&grid, &padded[world.rank()..], &cell, &mut out, options).unwrap_err();
+            assert!(matches!(error.fault(), Some(Fault::BadInput { rank: Rank(1), .. })));
+        }
+    });
+}
