@@ -7,6 +7,12 @@
 #include <stdlib.h>
 #include <string.h>
 
+// PETSc wraps these to count them, which would slow the plain exchange.
+#undef MPI_Irecv
+#undef MPI_Isend
+#undef MPI_Waitall
+#undef MPI_Allreduce
+
 enum { MOST_CONTENDERS = 4, WARM_UP = 5 };
 
 static coscatter_world *world;
