@@ -4,7 +4,7 @@ Four builds called themselves 0.1.0. This is their changelog, with the steps fro
 
 ## From c5f75ab to 152685a9
 
-Only fixes. [The journal](fixes.md) has a page for each, and the README has the [known issues](../README.md#known-issues).
+Only fixes. [The journal](fixes.md) has a page for each, and the README has the [known issues](../docs/known-issues.md).
 
 **Upgrade `coscatter run` before the library, or give it `--store`.** A launcher of c5f75ab does not know the new format, and deletes a crashed job's default store.
 
@@ -181,7 +181,7 @@ Only fixes. [The journal](fixes.md) has a page for each, and the README has the 
 - `outcome` no longer gives another call's commit for a cancelled call in doubt. Neither asking about an old failure, nor two calls in doubt, cancels a call on one rank alone.
 - Two small changes to an input between its readings no longer cancel in the checksum.
 - Fortran no longer misreads an `associate` name for a pointer or a transpose of a component, a section of such a pointer, or such arguments of the layouts' calls (bug 08).
-- Fortran reads an allocatable that `pack` or `reshape` has made rightly, or in [a few cases](../README.md#known-issues) refuses it.
+- Fortran reads an allocatable that `pack` or `reshape` has made rightly, or in [a few cases](../docs/known-issues.md) refuses it.
 - Python's `local` keeps to the memory bound under `ulimit -f` and `-n`, and however many results are held (bug 40).
 - A signal handler that interrupts `malloc`, `free` or `fork` does not hold up its rank (bug 47).
 - With little address space left, no call aborts on a new thread, a long read goes on in small steps, and a holder survives the fetches of a repair (bug 30).

@@ -1,7 +1,7 @@
 # The bugs of c5f75ab, and their fixes
 
 Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those were being fixed. Each has a page. What is still open is under
-[Known issues](../README.md#known-issues). [The costs](costs-of-the-fixes.md) and [the outside checks](outside-checks.md) have pages of their own.
+[Known issues](../docs/known-issues.md). [The costs](costs-of-the-fixes.md) and [the outside checks](outside-checks.md) have pages of their own.
 
 | bug | | state |
 |---|---|---|
