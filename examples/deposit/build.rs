@@ -14,6 +14,7 @@ fn main() {
         ("let grid = &Layout::blocks(1000, world.size());", code("grids.md").as_str()),
         ("use std::{thread::sleep, time::Duration};", "use {super::sleep, std::time::Duration};"),
         ("let mass = last.unwrap();", "let mass = last.unwrap(); super::compute();"),
+        ("may_pass(&error) => continue", "may_pass(&error) => super::announce(\"retrying\")"),
         ("fn main()", "pub fn main()"),
     ] {
         assert!(program.contains(old), "docs/restart.md no longer has `{old}`");

@@ -60,7 +60,9 @@ fn main() -> anyhow::Result<()> {
         match trouble.downcast_ref::<Error>() {
             // Some rank has lost its particles, so all go back to the checkpoint.
             Some(error) if error.fault().is_some_and(Fault::is_restart) => state = None,
-            Some(error) if may_pass(error) => std::thread::sleep(Duration::from_millis(500)),
+            Some(Error::Unavailable { .. }) => std::thread::sleep(Duration::from_millis(500)),
+            // No sleep here: a rank that wakes from a pause is given each failure that it has missed.
+            Some(error) if may_pass(error) => {}
             _ => return Err(trouble),
         }
         if world.rank() == 0 {
@@ -70,10 +72,9 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether the same call may work later. Bad input, for one, would only fail again.
+/// Whether the same round may commit later. Bad input, for one, would only fail again.
 fn may_pass(error: &Error) -> bool {
-    matches!(error, Error::Unavailable { .. })
-        || matches!(error.fault(), Some(Fault::Unreachable { .. } | Fault::GaveUp { .. } | Fault::Forgotten))
+    matches!(error.fault(), Some(Fault::Unreachable { .. } | Fault::GaveUp { .. } | Fault::Forgotten))
 }
 
 /// Takes the job to its end, from its `state` or else from the last checkpoint. After a failure, call it again.

@@ -117,7 +117,10 @@ impl Bench<'_> {
             if self.stuck_since.get_or_insert_with(Instant::now).elapsed() >= self.args.patience {
                 return Err(error);
             }
-            std::thread::sleep(RETRY_PAUSE);
+            // Such retries pace themselves, and a rank that wakes would sleep once for each that it has missed.
+            if !matches!(error.fault(), Some(Fault::Unreachable { .. } | Fault::Forgotten)) {
+                std::thread::sleep(RETRY_PAUSE);
+            }
         }
     }
 
