@@ -176,6 +176,20 @@ def a_slow_restart(history):
     history.faults[0].update(begin=history.faults[0]["end"], fetch=0)
 
 
+def a_slow_sync(history, began, ended):
+    events = history.processes[0].all
+    events.append({"is": "slow sync", "began": began, "ended": ended, "t": events[-1]["t"]})
+
+
+@breaks(9)
+def a_restart_is_slower_than_two_overlapping_slow_syncs_explain(history):
+    a_slow_restart(history)
+    end = history.faults[0]["end"] - 3
+    history.faults[0].update(begin=end, end=end)
+    for _ in range(2):
+        a_slow_sync(history, end - 10, end + 3)
+
+
 @breaks(9)
 def a_slow_restart_after_another_fault(history):
     a_slow_restart(history)
@@ -216,6 +230,12 @@ def a_block_is_unavailable_without_a_fault(history):
     an_answer(history).update(error="Unavailable", owner=0)
     for stall in (stall for process in history.processes for stall in process.events["stall"]):
         stall["ended"] = stall["began"]
+
+
+@breaks(14)
+def a_block_is_unavailable_beside_a_slow_sync(history):
+    a_block_is_unavailable_without_a_fault(history)
+    a_slow_sync(history, history.began - 100, history.ended + 100)
 
 
 def a_read_beside_a_close(history, still_open):

@@ -223,6 +223,31 @@ def a_join_names_a_healthy_rank_too(history):
     a_join(history, 5.1, [1, 2])
 
 
+def a_join_names_a_rank_that_opened_its_store(history, after_seconds, why="slow sync"):
+    a_join(history, 5.1, [1, 2])
+    start, settings, stop = (it | {"t": it["t"] + 1} for it in history.records["joiner"])
+    opened = history.ended + after_seconds
+    before = {"is": why, "began": start["t"], "ended": opened, "t": opened}
+    after = {"is": "shared", "boot": "", "files": [["/memfd:coscatter-pool", 0, "open"]], "t": opened}
+    history.records["other"] = [start | {"rank": 2}, settings, before, after, stop | {"ranks": [1]}]
+    history.faults[0]["joiners"].append("other")
+
+
+@keeps("J")
+def a_join_names_a_rank_that_had_yet_to_open_its_store(history):
+    a_join_names_a_rank_that_opened_its_store(history, 4.6)
+
+
+@breaks("J")
+def a_join_names_a_rank_that_had_opened_its_store_in_time(history):
+    a_join_names_a_rank_that_opened_its_store(history, 4.4)
+
+
+@breaks("J")
+def a_join_names_a_rank_that_was_slow_to_open_a_store_on_a_quick_disk(history):
+    a_join_names_a_rank_that_opened_its_store(history, 4.6, why="no reason")
+
+
 @breaks("D")
 def a_read_outlasts_the_deadline(history):
     process = next(it for it in history.processes if it.reads and it.reads[0][1])

@@ -18,7 +18,27 @@ def read_lines(path):
 def read_records(folders):
     """The events of each process, by its name."""
     paths = [path for folder in folders for path in Path(folder).rglob("*.record")]
-    return {path.stem: with_panics(events, path) for path in sorted(paths) if (events := read_lines(path))}
+    return {
+        path.stem: with_panics(events, path) + slow_syncs(events, path)
+        for path in sorted(paths)
+        if (events := read_lines(path))
+    }
+
+
+def slow_syncs(events, path):
+    """When the disk of this process was slow through no fault that was meant, as its valve has logged."""
+    log, began, ended = path.with_name(f"{events[0]['rank']}.syncs"), events[0]["t"], events[-1]["t"]
+    spans = read_lines(log) if log.exists() else []
+    return [it | {"is": "slow sync", "t": ended} for it in spans if it["began"] < ended and began < it["ended"]]
+
+
+def covered(spans, begin, end):
+    """For how long between two times at least one of the spans lasted."""
+    seconds = 0
+    for began, ended in sorted((it["began"], min(end, it["ended"])) for it in spans):
+        seconds += max(0, ended - max(begin, began))
+        begin = max(begin, ended)
+    return seconds
 
 
 def with_panics(events, path):
@@ -242,8 +262,9 @@ class History:
         ]
         return not self.bare and any(not self.hosts.may_lose_log(self.ruined(stop["t"])) for stop in stops)
 
-    def stalled(self, begin, end):
-        """The longest that a process went without a processor between two times, pauses aside."""
+    def stalled(self, begin, end, disks=True):
+        """The longest that a process went without a processor between two times, pauses aside, or some sync was slow."""
+        syncs = [it for process in self.processes for it in process.events["slow sync"] if disks]
         pauses = [it for it in self.faults or [] if it["kind"] in ("pause", "replace", "power-loss")]
         worst = 0
         for process in self.processes:
@@ -254,13 +275,12 @@ class History:
             )
             # A replaced process holds up nobody, and may have been left paused on purpose.
             stalls = [it for it in stalls if it["ended"] < process.replaced]
-            spans = [min(end, it["ended"]) - max(begin, it["began"]) for it in stalls if not meant(it)]
-            worst = max(worst, sum(spans))
+            worst = max(worst, covered([it for it in stalls if not meant(it)] + syncs, begin, end))
         return worst
 
     def starved(self, time):
         """Whether the machine itself kept a process silent for a whole timeout, about then."""
-        return self.stalled(time - 2 * self.timeout, time + self.timeout) >= self.timeout
+        return self.stalled(time - 2 * self.timeout, time + self.timeout, disks=False) >= self.timeout
 
     def at(self, time):
         return f"{time - self.began:.3f} s"

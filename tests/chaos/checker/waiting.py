@@ -4,6 +4,8 @@ import re
 
 # The documents say "a few seconds" for news to reach `coscatter status`, and give no figure for a deadline.
 NEWS_SECONDS, LATE_SECONDS = 5, 1
+# A joiner hears who is missing in answer to its posts, which are at most this far apart.
+POST_SECONDS = 0.625
 
 
 def is_late(process, began, ended, allowed):
@@ -12,10 +14,21 @@ def is_late(process, began, ended, allowed):
     return ended > began + allowed + LATE_SECONDS + stalled
 
 
-def gave_up(history, fault, time):
-    """The joiners that may have timed out and left by this time, and so are missing too."""
-    joiners = (it for it in history.processes if it.name in fault["joiners"])
-    return {it.rank for it in joiners if it.started + it.settings["join timeout"] <= time} - {*fault["ranks"]}
+def was_opening_its_store(process, time):
+    """Whether a slow sync had held it up. A rank makes its pool once its store is open, and only then announces itself."""
+    seen = [it["files"] for it in process.events["shared"] if it["t"] <= time]
+    has_pool = any(name.endswith("coscatter-pool") for files in seen for name, *_ in files)
+    return not has_pool and any(it["began"] < time for it in process.events["slow sync"])
+
+
+def also_missing(history, fault, time):
+    """The joiners that may have timed out and left by this time, and those of which no word can have come yet."""
+    return {
+        it.rank
+        for it in history.processes
+        if it.name in fault["joiners"]
+        and (it.started + it.settings["join timeout"] <= time or was_opening_its_store(it, time - POST_SECONDS))
+    } - {*fault["ranks"]}
 
 
 def joins_time_out(history):
@@ -30,7 +43,7 @@ def joins_time_out(history):
                 process, process.started, stop["t"], allowed
             ):
                 yield "J", f"{process} timed out after {stop['t'] - process.started:.2f} s, not {allowed}"
-            elif set(fault["ranks"]) != set(stop["ranks"]) - gave_up(history, fault, stop["t"]):
+            elif set(fault["ranks"]) != set(stop["ranks"]) - also_missing(history, fault, stop["t"]):
                 yield "J", f"{process} timed out naming {stop['ranks']}, but {fault['ranks']} were missing"
             history.counts["joins timed out"] += 1
 

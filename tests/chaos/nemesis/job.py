@@ -96,7 +96,7 @@ class Job:
         self.names = [f"host{host}" for host in range(count)]
         self.disks = [Disk() for _ in self.ranks]
         stored = topology.scenes and topology.durability == "stored"
-        self.valves = [Valve(disk.folder) for disk in self.disks if stored]
+        self.valves = [Valve(self.disks[it].folder, RECORDS / f"{it}.syncs") for it in self.ranks if stored]
         self.snapshots = [[] for _ in self.ranks]
         self.settings = {
             "SIZE": len(self.ranks),

@@ -5,6 +5,7 @@ An ext4 that has failed stays so until it is mounted again. The layouts are thos
 
 import ctypes
 import errno
+import json
 import os
 import stat
 import struct
@@ -40,6 +41,8 @@ INTERRUPT = 36
 WRITES = {"setattr", "mkdir", "unlink", "rmdir", "rename", "write", "fsync", "create", "fallocate"}
 # The ways in which a disk can fail, each with the operations that then give EIO.
 FAILURES = {"writes": WRITES, "syncs": {"fsync"}, "writes and reads": WRITES | {"read"}, "reads": {"read"}}
+# The disk behind is in memory, and syncs in milliseconds. But a busy machine can hold up the kernel's threads for a second.
+USUAL_SYNC_SECONDS = 0.05
 
 
 def mount(folder):
@@ -61,7 +64,9 @@ def names(body):
 
 
 class Valve:
-    def __init__(self, behind):
+    def __init__(self, behind, log):
+        """`log` gets the times of the syncs over which the machine itself was slow."""
+        self.log = log
         self.behind, self.folder = behind, behind.with_suffix(".valve")
         self.folder.mkdir()
         self.failing, self.sync_seconds = set(), 0
@@ -187,7 +192,12 @@ class Valve:
         return os.posix_fallocate(*struct.unpack_from("3Q", body)) or b""
 
     def fsync(self, node, body):
-        return os.fsync(struct.unpack_from("Q", body)[0]) or b""
+        began, (handle, only_data) = time.time(), struct.unpack_from("QI", body)
+        (os.fdatasync if only_data else os.fsync)(handle)
+        if (ended := time.time()) > began + USUAL_SYNC_SECONDS:
+            with open(self.log, "a") as log:
+                print(json.dumps({"began": began + USUAL_SYNC_SECONDS, "ended": ended}), file=log)
+        return b""
 
     def release(self, node, body):
         (handle,) = struct.unpack_from("Q", body)
