@@ -135,6 +135,20 @@ mod tests {
     use coscatter_base::{Bug, JobConfig};
 
     #[test]
+    fn a_large_round_is_allowed_more_time_than_an_empty_one_also_in_a_job_with_patterns() {
+        use crate::workload::{Pattern, Shape};
+        let scenario = Scenario {
+            has_patterns: true,
+            ..Scenario::new(7_200_761, &Options { fault_mix: Some(FaultMix::Single), ..Options::default() })
+        };
+        let [empty, large] = [0, 10_000].map(|writes| {
+            let shape = Shape::sum(Pattern::Towards(0), writes, 30_000, scenario.size());
+            super::Trial::time_undisturbed(&scenario, shape).unwrap()
+        });
+        assert!(large > 2 * empty, "{large:?} against {empty:?}");
+    }
+
+    #[test]
     #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
     fn a_recovery_that_is_100_ms_late_is_caught_under_any_budget() {
         for (fault_mix, is_legal) in

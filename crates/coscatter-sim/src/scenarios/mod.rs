@@ -132,7 +132,8 @@ impl Trial {
     /// That job has the same bugs, planted or not. An empty round goes first, or a slow start would excuse a slow restart.
     pub(crate) fn time_undisturbed(scenario: &Scenario, shape: Shape) -> Result<Duration> {
         let habits = Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() };
-        let mut trial = Trial::start(Scenario { habits, ..scenario.clone() })?;
+        // With patterns, callers would keep the empty round's indices, and the timed round would be empty too.
+        let mut trial = Trial::start(Scenario { habits, has_patterns: false, ..scenario.clone() })?;
         let no_writes = (0..scenario.size() as u32).map(|rank| (Rank(rank), 0)).collect();
         trial.job.judge.prescribe(Round(1), shape.with_counts(no_writes));
         trial.job.judge.prescribe(Round(2), shape);
