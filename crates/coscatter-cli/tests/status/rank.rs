@@ -78,7 +78,9 @@ fn is_at_a_blocks_file() -> bool {
         return false;
     }
     let is_store = fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"coscatter-store\n");
-    let is_there = is_store && Backtrace::force_capture().to_string().contains("store/files.rs");
+    // Without debug information a trace has only the functions' names.
+    let names_it = |trace: String| trace.contains("store/files.rs") || trace.contains("store::files::");
+    let is_there = is_store && names_it(Backtrace::force_capture().to_string());
     IS_LOOKING.set(false);
     is_there
 }
