@@ -147,6 +147,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
+| [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Why did tests with real processes fail on a busy machine, and why did a commit come 15 s after a pause? |
 | [tests-that-hang-on-chance](tests-that-hang-on-chance.md) | Why does one byte more in a message turn a simulated test red, and what gave those tests more margin? |
 | [check-of-changed-tests-after-limbs](check-of-changed-tests-after-limbs.md) | Did the new data path, spares and checkpoints weaken any test? |
 | [seeds-after-the-rules](seeds-after-the-rules.md) | Do the model check and 93,000 new seeds pass under the rules for worlds and stores? |

@@ -1,6 +1,6 @@
 # The model check and new seeds, after the rules for worlds and stores
 
-**Result.** No wrong answer and no lost commit. Two seeds missed a promised time, and one of the causes stays open.
+**Result.** No wrong answer and no lost commit. Two seeds missed a promised time, and both causes have since been found.
 
 | check | code | result |
 |---|---|---|
@@ -12,7 +12,7 @@
 
 - `cargo xtask sim --replay 7004858 --fault-mix=crash-in-recovery`. A restarted rank hangs at the end of its join. It is named as *restarted* in time, and as *unreachable* late. That was [the known bug](bug-joiner-that-hangs.md), which has since been fixed.
 - `cargo xtask sim --replay 7200761 --fault-mix=single --patterns --grids`. After a disk is mended, no round commits within 5 s. The job does not hang: a large round sends to one rank all the while, at about 600 kB/s,
-  through sockets of 1 KiB with a latency of 2 ms. Its fragments follow each other within 5 ms, so no sender rests. Whether the time allowed for that round is too short, or the channel too slow on such sockets, was not settled.
+  through sockets of 1 KiB with a latency of 2 ms. Its fragments follow each other within 5 ms, so no sender rests. The time allowed for that round was [that of an empty one](tests-that-fail-now-and-then.md#seed-7200761).
 
 ## Again, with the new data path, checkpoints and spares
 

@@ -63,4 +63,4 @@ bench/testbed 8 200 bench/takeover.py kill:5 kill:2 kill:0 kill:1+4 silence:5 si
 | rank 0's and another | 11.19 | 17 |
 | an owner and its partner are paused for 60 s | no takeover, nothing lost | |
 
-After that pause the next commit came 14.6 to 14.7 s after the hosts woke, in three runs. The polls were suspected, but two runs without spares took 14.6 and 15.0 s. The cause was not found.
+After that pause the next commit came 14.6 to 14.7 s after the hosts woke, in three runs. The polls were suspected, but two runs without spares took 14.6 and 15.0 s. The cause was [the benchmark's own sleep after each failure](tests-that-fail-now-and-then.md#a-commit-15-s-after-a-pause).

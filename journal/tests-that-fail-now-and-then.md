@@ -1,0 +1,73 @@
+# Tests with real processes that failed now and then
+
+**Decision.** Each failure was traced to its cause before anything was changed. No limit, seed or workload was. All figures are from a busy machine: 22 cores with a load of 40 to 200, and debug builds.
+
+| failure | cause | in | before | after |
+|---|---|---|--:|--:|
+| a restarted rank never says "cannot store them" | SIGXFSZ ended it in its join | the library | 2 of 1,235 | 0 of 1,793 |
+| the same, with a delay after `memfd_create` | | | 5 of 5 | 0 of 5 |
+| the short chaos test misses time limits | a sync of its disks in memory took up to 1 s | the test | 3 of 4 runs, 9 jobs | 0 of 4 runs |
+| a commit comes 15 s after a minute's pause | a sleep after each missed failure | the benchmark and the examples | 14.6 s | 1.5, 1.9, 2.0 and 3.1 s |
+| seed 7200761 | a large round was allowed the time of an empty one | the simulator | fails | passes |
+
+## A limit that falls during a join
+
+`damaged_files_stay_until_good_copies_are_stored_and_then_go` lowers a rank's `ulimit -f` as soon as the rank has logged that its state is damaged. Right after that the join sizes its pool.
+It read the limit, made the file, and called `ftruncate`, on the program's thread. A limit that fell between the first and the last raised SIGXFSZ, which ends a process without a word.
+
+The first guesses were a hang in catching up, and a pause that had not taken effect. But the harness waits for a pause, and no rank had logged anything for a minute. 313 runs on 22 cores all passed.
+Eight at a time on two cores gave two failures with the very same log, and in both the rank was a zombie with signal 25. This gave it every time:
+
+```sh
+strace -f --seccomp-bpf -e trace=memfd_create,clock_nanosleep -e inject=memfd_create:delay_exit=500000:when=2 \
+    -e inject=clock_nanosleep:delay_exit=250000 END_TO_END --exact repairs::damaged_files_stay_until_good_copies_are_stored_and_then_go
+```
+
+| option | |
+|---|---|
+| the test waits until the pool is made | The library could still end a program. Three other tests lower the limit of a starting rank. |
+| the test's rank ignores the signal | The same, and it would hide such a bug on any thread. |
+| **the library blocks the signal, makes the call, and discards the signal** | There is no look at the limit any more. The job locator's file is written in the same way. |
+
+The test is unchanged. A new one flips the limit all through 20 joins, and failed 8 of 8 times without the fix. A test that fails now says which of its ranks had ended, and how.
+
+## Slow syncs in the chaos test
+
+Under a load of 100 to 200, scenes missed the limits of promises 9 and F2, and once the joins of promise J named a rank that was still opening its store. No client had overslept, so nothing was excused.
+The records showed ranks *committing* for a second. Timing each request of the FUSE valve showed why: in one job, which failed too, 347 syncs took 4.6 s and the longest 1.0 s, and no other request took over 0.1 s.
+Those disks are ext4 on loop devices in memory, so a sync waits only for the kernel's threads. Wrong guesses were the second for which a rank waits for a stranger's lock, and Python's own lock.
+
+| option | |
+|---|---|
+| longer limits | They are the promises. |
+| no real sync behind the valve | One scene cuts the power. |
+| **the valve logs syncs of over 50 ms, and they count like a client's oversleeping** | On a calm machine it changes nothing. It excuses no refusal, and no delay that the nemesis means. |
+
+The valve also made a full `fsync` of each `fdatasync`, which waits for the journal and saves more than was asked. It now passes each on as it is.
+`vote-before-sync` went uncaught once in those runs, in a job with time for one stall of 0.8 s, where there are two or three as a rule. Nothing was changed for that.
+
+## A commit 15 s after a pause
+
+While two hosts were paused, the others retried, and 135 rounds failed. A rank that wakes is given each of those failures in turn, at once (promise 6). But the benchmark slept for 100 ms after every failure.
+Tidewater and the programs in the documents slept for 500 ms, which by the same count costs two thirds of the time for which the others have retried.
+
+| option | |
+|---|---|
+| give a rank that wakes only the last failure | Ranks that count their failures would part. |
+| tell the caller that a failure is old | It is one more thing for every program to get right. |
+| **don't sleep after *unreachable* or *forgotten*** | A retry already stays open for 250 ms. |
+
+A program that does sleep there still pays for it. One run of `bench/takeover.py` lost both paused hosts to SIGHUP: its shell had ended during the pause, which orphaned their process group. Run it under `setsid`.
+
+## Seed 7200761
+
+Under a budget below the least, a recovery is allowed 5 s and the time that its rounds take with no fault, which a second job measures. That job makes an empty round first.
+With `--patterns` its callers kept that round's indices for the next, so it timed another empty round: 155 ms. The real round sent over 2.6 MB to one rank through sockets of 1 KiB with 2 ms of latency.
+With no fault and no patterns it takes 5.4 s. So the sockets were the limit. The seed draws another job today, so this was shown at 7666e849, where it passes with the same fix.
+
+## What found nothing
+
+A preloaded library slept at random: for up to 300 ms as a process starts or exits, and up to 100 ms in `epoll_wait`, `pthread_create` and `fsync`. Under it the 787 tests with real threads and processes ran twice.
+One ran out of its 60 s once, at a load of 200: `many_threads_that_read_at_once_and_take_turns_at_scatters_stay_within_the_bound`, which takes 8 to 11 s without those sleeps.
+
+The scripts of `worlds.rs` that restart a rank with no barrier need none. Only a killed rank restarts there, and its shell has waited for it.
