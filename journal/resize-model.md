@@ -1,7 +1,7 @@
 # The rule for resuming on another number of ranks
 
 **Decision.** A resize needs a strict majority of the last voters' stores, fenced and written. Until its epoch is saved in all the stores that it holds, whoever adopts that epoch
-needs a majority of the earlier voters too. Only the model exists (`coscatter-check/src/resize.rs`, `cargo xtask model resized`); the library cannot resize yet.
+needs a majority of the earlier voters too. The model (`coscatter-check/src/resize.rs`, `cargo xtask model resized`) came first, with a rule of its own, and the counts below are of that. It now calls the library's. [resizing](resizing.md) has the rest.
 
 | rule | smallest case tried | states | result |
 |---|---|--:|---|
@@ -24,5 +24,5 @@ No order of the saves helps. From five voters to three of them, two saves make a
 
 ## Left out
 
-The model has its own rule, and not the production code, which lacks one. It has no terms, vetoes, handovers, old disks or blocks, and all ranks vote. It assumes that a plain restart on empty stores is right
+The model has no terms, vetoes, handovers, old disks or blocks, and all ranks vote. It assumes that a plain restart on empty stores is right
 that the old ones are lost, as the library does today. So a start that may resize must use the strict rule even if its size is unchanged.

@@ -53,7 +53,7 @@ def make_out(built, out):
     """A folder for this run, with its own copy of the programs, so that a rebuild cannot change them."""
     out.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="run-", dir=out)).resolve()
-    for program in ("chaos-client", "chaos-oracle", "coscatter"):
+    for program in ("chaos-client", "chaos-oracle", "coscatter", "tidewater"):
         shutil.copy(built / program, folder)
     return folder
 

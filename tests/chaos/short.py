@@ -13,6 +13,7 @@ import checker
 import doctored_calls  # noqa: F401 (it adds to DOCTORS)
 import doctored_checkpoints
 import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
+import resizing
 from checker.history import History
 from checker.report import Report, summarise
 from doctored import DOCTORS
@@ -38,6 +39,8 @@ SCENES = {
     19_000_000: (3, "stores of a copied job"),
     21_000_000: (12, "partitions with spares on both sides"),
 }
+# Cut off are rank 0, an owner with its partner, and half of the hosts. `resizing.py` deals all 31.
+PARTITIONS = [0b00001, 0b01010, 0b00111]
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
 # For each planted bug: the faults that bring it out, and the promises of which it must break one.
@@ -148,6 +151,7 @@ def main():
         tests += [testbeds.submit(doctored_records_are_caught, out, 13_000_001, doctored_checkpoints.DOCTORS)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
         tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
+        tests += [testbeds.submit(resizing.judge, out, it) for it in PARTITIONS]
         if can_play_scenes():
             tests += [testbeds.submit(a_reused_voter_is_caught, out)]
             tests += [testbeds.submit(a_failed_repair_is_caught, out)]

@@ -1,4 +1,4 @@
-//! `cargo xtask chaos`: builds the client, the oracle and the command. tests/chaos/README.md tells the rest.
+//! `cargo xtask chaos`: builds the client, the oracle, the command and Tidewater. tests/chaos/README.md tells the rest.
 
 use crate::workspace::{on_path, target_dir};
 use anyhow::{Result, ensure};
@@ -17,7 +17,7 @@ pub const DEBIAN_PACKAGES: &str = "e2fsprogs iproute2 nftables python3";
 
 pub fn run(sh: &Shell, args: Args) -> Result<()> {
     // The debug profile is optimised, and only it keeps the assertions and the planted bugs.
-    cmd!(sh, "cargo build --locked -p chaos-client -p chaos-workload -p coscatter-cli").run()?;
+    cmd!(sh, "cargo build --locked -p chaos-client -p chaos-workload -p coscatter-cli -p tidewater").run()?;
     script(sh, "run.py", &args.options)
 }
 

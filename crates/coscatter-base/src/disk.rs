@@ -19,6 +19,8 @@ pub enum DiskRequest {
     Load(BlockId, u64),
     /// The same, for a batch of that record alone.
     LoadOne(BlockId, u64),
+    /// The same, for a batch of [`SHORT_BATCH_BYTES`].
+    LoadFew(BlockId, u64),
     /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
@@ -33,6 +35,30 @@ pub enum DiskRequest {
     CheckBlocks,
     /// Look for other ranks' stores beside this one.
     LookBeside,
+    /// List the stores beside this one that have a saved state. If the folders are many, only those whose
+    /// numbers leave the first as their remainder by the second.
+    FindStores(u32, u32),
+    /// Lock and verify the stores in the folders of these ranks, and let go of any that were annexed before. This changes none.
+    Annex(Vec<Rank>),
+    /// Save each state in the annexed store of that rank, and make all their blocks this store's too, durably.
+    SaveAnnexed(Vec<(Rank, Bytes)>),
+    /// Remove the blocks of the annexed stores, and let go of them. Their saved states stay.
+    ClearAnnexed,
+}
+
+/// A store beside a rank's own, which that rank has locked and verified.
+#[derive(Clone, Debug)]
+pub struct AnnexedStore {
+    /// Whose it was, by its name.
+    pub rank: Rank,
+    /// As on the member info of a rank that has it.
+    pub id: u64,
+    /// Where this process has it.
+    pub location: Location,
+    /// Its saved state.
+    pub saved: Bytes,
+    /// Its sealed blocks, each with its first record.
+    pub blocks: Vec<(BlockId, Bytes)>,
 }
 
 /// Another rank's store, which holds blocks and lies in the same folder as this rank's.
@@ -52,6 +78,8 @@ pub struct OtherStore {
     pub blocks: Vec<BlockId>,
     /// Where it is, for the user.
     pub path: String,
+    /// Where a process of this machine would have it.
+    pub location: Location,
 }
 
 /// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
@@ -74,7 +102,7 @@ pub struct Batch {
 /// The store's answers, in the order of the requests. An error is a sentence for the user.
 #[derive(Clone, Debug)]
 pub enum DiskReply {
-    /// Answers [`DiskRequest::Save`].
+    /// Answers [`DiskRequest::Save`] and [`DiskRequest::SaveAnnexed`].
     Saved(Result<(), String>),
     /// Answers [`DiskRequest::Flush`].
     Flushed(BlockId, Result<(), String>),
@@ -88,6 +116,10 @@ pub enum DiskReply {
     Gone(BlockId, String),
     /// Answers [`DiskRequest::LookBeside`]. A store that has looked as it opened says this unasked.
     Beside(Vec<OtherStore>),
+    /// Answers [`DiskRequest::FindStores`].
+    Found(Vec<OtherStore>),
+    /// Answers [`DiskRequest::Annex`] with the stores that could be had.
+    Annexed(Vec<AnnexedStore>),
 }
 
 /// Where a process has its store. A copy of the store has its id, and only this tells the two apart.

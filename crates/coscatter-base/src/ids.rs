@@ -51,6 +51,12 @@ pub struct BlockId {
 }
 
 impl Rank {
+    /// The owners whose blocks fall to this rank in a job of `size`, of a round that had so many `ranks`.
+    #[doc(hidden)]
+    pub fn stands_for(self, ranks: u32, size: usize) -> impl Iterator<Item = Rank> {
+        (self.0..ranks).step_by(size).map(Rank)
+    }
+
     /// The rank as a position in a table.
     pub fn index(self) -> usize {
         self.0 as usize

@@ -20,7 +20,8 @@ pub use call::writes::{Cells, Input, Next, Values, Writes};
 pub use codec::Malformed;
 pub use commit_state::{CheckpointRecord, CheckpointSpec, CommitState, Outcome, Record};
 pub use disk::{
-    BATCH_BYTES, Batch, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore, SHORT_BATCH_BYTES,
+    AnnexedStore, BATCH_BYTES, Batch, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore,
+    SHORT_BATCH_BYTES,
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};

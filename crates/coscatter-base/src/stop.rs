@@ -76,4 +76,25 @@ pub enum Stop {
         later = .later.map_or(String::new(), |it| format!(", as far as a commit of round {it}"))
     )]
     Disputed { round: Round, logged: Vec<Rank>, lacking: Vec<Rank>, later: Option<Round> },
+    /// The stores are of a job with another number of ranks, and no rank may resize it.
+    #[error(
+        "this is the store of a job of {stored} ranks, but the job has {size} ranks. To resume it on those, set \
+         COSCATTER_RESIZE=yes (or give --resize)"
+    )]
+    OtherSize { stored: u32, size: u32 },
+    /// A job that resizes has `found` the stores of no strict majority of its earlier `voters`. The rest of it may go on elsewhere.
+    #[error(
+        "this start has the stores of {found} of the job's {voters} voters, and needs more than half, since the rest of the \
+         job may go on elsewhere. No result has been changed. Start it on more of the machines that it ran on, and end \
+         its older processes. If the other stores are lost for good, see docs/resizing.md"
+    )]
+    NoMajority { found: u32, voters: u32 },
+    /// A job that resizes has found no copy of some blocks of a kept round, or of the last checkpoint.
+    #[error(
+        "no machine of this start has the block of {} of round {round}, nor its copy. No result has been changed. Start \
+         the job on more of the machines that it ran on. To go on without those blocks, start it with its old ranks in \
+         their old places, and without COSCATTER_RESIZE",
+        name_ranks(.owners)
+    )]
+    BlocksMissing { round: Round, owners: Vec<Rank> },
 }

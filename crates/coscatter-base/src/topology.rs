@@ -246,6 +246,13 @@ impl Topology {
         Some(self.partners[owner.index()]).filter(|&partner| partner != owner)
     }
 
+    /// The ranks that must hold `owner`'s blocks: the owner, and then its partner. An owner of the time before a resize
+    /// may be beyond the job's size, and counts modulo that.
+    pub fn holders(&self, owner: Rank) -> impl Iterator<Item = Rank> + use<> {
+        let first = Rank(owner.0 % self.size() as u32);
+        [first].into_iter().chain(self.partner(first))
+    }
+
     /// The ranks whose copies `rank` keeps. There is at most one, unless a host has over half the ranks.
     pub fn primaries(&self, rank: Rank) -> Vec<Rank> {
         self.ranks().filter(|&owner| self.partner(owner) == Some(rank)).collect()

@@ -38,7 +38,7 @@ fn outcome(bounds: &Bounds, round: Round, verdict: Verdict) -> Outcome {
     Outcome::Failed(match verdict {
         Verdict::Commit(epoch) if bounds.is_gather(round.0 as u8) => return Outcome::Gathered(id(epoch)),
         Verdict::Commit(epoch) => {
-            return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC, ranks: 0 });
+            return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC, ranks: 1 });
         }
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
         Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
@@ -98,6 +98,7 @@ fn epoch(state: &State, bounds: &Bounds, at: u8) -> Epoch {
     let line = std::iter::successors(Some(epoch), |child| Some(&state.epochs[usize::from(child.parent?)]));
     Epoch {
         ancestors: line.filter_map(ancestor).collect(),
+        joint: Vec::new(),
         history: id(epoch.history),
         number: epoch.number.into(),
         id: id(at),
@@ -263,15 +264,7 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
         keep: KEEP,
         policy: Policy::Direct,
     };
-    let member_info = |rank: usize| MemberInfo {
-        rank: Rank(rank as u32),
-        incarnation: Incarnation(0),
-        address: ([127, 0, 0, 1], 0).into(),
-        host: HostName { name: String::new(), machine: 0, domain: None },
-        networks: Vec::new(),
-        store: state.members[rank].disk.store.into(),
-        job_config,
-    };
+    let member_info = |rank: usize| member_info(rank, state.members[rank].disk.store.into(), job_config);
     let member_infos: Vec<MemberInfo> = (0..bounds.ranks).map(member_info).collect();
     let next = epoch(state, bounds, state.epoch_configs);
     let recovery_state = recovery_state(state, bounds, first);
@@ -293,4 +286,16 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
     };
     adopted.begin_with(pack(&commit_state));
     Ok(adopted)
+}
+
+pub(crate) fn member_info(rank: usize, store: u64, job_config: JobConfig) -> MemberInfo {
+    MemberInfo {
+        rank: Rank(rank as u32),
+        incarnation: Incarnation(0),
+        address: ([127, 0, 0, 1], 0).into(),
+        host: HostName { name: String::new(), machine: 0, domain: None },
+        networks: Vec::new(),
+        store,
+        job_config,
+    }
 }

@@ -1,15 +1,18 @@
-//! A model of resuming on another number of ranks, where stores are apart from ranks. The library cannot do that yet,
-//! so here the rule is the model's own: [`Job::adopt`].
+//! A model of resuming on another number of ranks, where stores are apart from ranks. The rule is the
+//! library's own. A planted flaw only changes what that is told.
 //!
 //! A start takes any stores for its ranks, and *annexes* any others. Their locks fence whoever had them. It saves its
 //! promise in each, then its epoch in each, one at a time, and only then serves. A start that takes no further step
 //! has crashed, or is cut off. A commit needs the yes of all of an epoch's ranks, and then the logs of most.
 //!
-//! Assumed: a start that may not resize, and lacks a voter's store, is right that this store is lost. All ranks are voters.
+//! Assumed: a start that neither may resize nor annexes, and lacks a voter's store, is right that this store is lost. All ranks are voters.
 
 use crate::finding::Finding;
 use crate::path::Path;
+use crate::real;
 use crate::search::Report;
+use coscatter_base::{CommitState, Durability, EpochId, JobConfig, Outcome, Policy, Rank, Round};
+use coscatter_control::history::state::{self as history, EpochConfig, Memory, Quorum, RecoveryState, Tail};
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
@@ -55,7 +58,29 @@ impl fmt::Display for Bounds {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Log(u16);
 
+fn epoch_id(place: u8) -> EpochId {
+    EpochId(u64::from(place) + 1)
+}
+
+fn store_id(store: u8) -> u64 {
+    u64::from(store) + 1
+}
+
 impl Log {
+    /// The rounds that fail as restarted are left out.
+    fn of(commit_state: &CommitState) -> Log {
+        let outcomes = (1..=commit_state.decided().0).filter_map(|round| commit_state.outcome(Round(round)));
+        Log(outcomes
+            .fold(0, |log, it| if let Outcome::Gathered(id) = it { log << 3 | id.0 as u16 } else { log }))
+    }
+
+    fn commit_state(self) -> CommitState {
+        let mut commit_state = CommitState::default();
+        let digits = (0..5).rev().map(|at| self.0 >> (3 * at) & 7).filter(|&digit| digit > 0);
+        digits.for_each(|digit| commit_state.push(Outcome::Gathered(EpochId(digit.into())), 8));
+        commit_state
+    }
+
     fn extends(self, earlier: Log) -> bool {
         (0..16).step_by(3).any(|bits| self.0 >> bits == earlier.0)
     }
@@ -74,6 +99,7 @@ struct Store {
 struct Epoch {
     number: u8,
     ranks: Stores,
+    parent: Option<u8>,
     /// The places of the epochs whose majorities count too, until this one has been saved everywhere: joint consensus.
     joint: u8,
     unpromised: Stores,
@@ -134,34 +160,88 @@ impl Job {
         saved.max_by_key(|&place| self.epochs[usize::from(place)].number)
     }
 
-    /// The log that a start of so many ranks takes over from the stores that it holds, unless it must stop.
-    fn adopt(&self, bounds: &Bounds, (held, size): (Stores, u32), may_resize: bool) -> Option<Log> {
-        let all = || members(held).map(|it| &self.stores[usize::from(it)]);
-        let place = self.last_epoch(held)?;
-        let last = &self.epochs[usize::from(place)];
-        let here = self.among(held & last.ranks, |store| store.promised >= last.number).count_ones();
-        let is_lost = |store: &Store| store.promised <= last.number;
-        let missing = last.ranks & !held;
-        if !may_resize && (size != last.ranks.count_ones() || self.among(missing, is_lost) != missing) {
-            return None;
-        }
-        let has_most = |it: &Epoch| {
-            2 * self.among(held & it.ranks, |store| store.promised >= it.number).count_ones()
-                > it.ranks.count_ones()
+    /// The epoch at `place`, as the library has it.
+    fn real_epoch(&self, bounds: &Bounds, place: u8) -> history::Epoch {
+        let (it, id) = (&self.epochs[usize::from(place)], epoch_id(place));
+        let quorum = |place: u8| {
+            let Epoch { number, ranks, .. } = self.epochs[usize::from(place)];
+            Quorum { number: number.into(), stores: members(ranks).map(store_id).collect() }
         };
-        let is_joint = members(last.still_joint()).all(|it| has_most(&self.epochs[usize::from(it)]));
-        if !is_joint && bounds.flaw != Some(Flaw::NoJointMajority) {
-            return None;
+        let joint = members(it.still_joint()).filter(|_| bounds.flaw != Some(Flaw::NoJointMajority));
+        let epoch = history::Epoch {
+            history: id,
+            number: it.number.into(),
+            id,
+            size: it.ranks.count_ones(),
+            voters: (0..).map(Rank).zip(members(it.ranks).map(store_id)).collect(),
+            ancestors: Vec::new(),
+            joint: joint.map(quorum).collect(),
+        };
+        match it.parent {
+            Some(parent) => {
+                let term = u64::from(it.first != self.epochs[usize::from(parent)].first);
+                epoch.after(&self.real_epoch(bounds, parent), it.first.commit_state().last_commit(), term)
+            }
+            None => epoch,
         }
-        let allows = |flaw| !may_resize || bounds.flaw == Some(flaw);
-        let has_witness = last.uninstalled == 0
-            && last.logged.is_none()
-            && self.among(held & last.ranks, |it| it.holder == Some(place)) != 0;
-        if 2 * here + u32::from(allows(Flaw::HalfSuffices)) > last.ranks.count_ones() {
-            all().filter(|store| store.epoch == Some(place)).map(|store| store.log).max()
-        } else {
-            (has_witness && allows(Flaw::WitnessSuffices)).then_some(last.decided)
+    }
+
+    /// What a store says as `rank`. A process that has survived on it may be a witness.
+    fn report(&self, bounds: &Bounds, (rank, store): (Rank, u8), may_witness: bool) -> RecoveryState {
+        let Store { promised, epoch: place, holder, log } = self.stores[usize::from(store)];
+        let its = place.map(|it| self.epochs[usize::from(it)]).unwrap_or_default();
+        let is_witness = may_witness
+            && its.ranks >> store & 1 == 1
+            && holder == place
+            && its.uninstalled == 0
+            && its.logged.is_none();
+        let heard = if is_witness { its.decided } else { its.first }.commit_state();
+        let last_yes = is_witness.then(|| heard.decided());
+        let memory = Memory {
+            promised: promised.into(),
+            epoch: place.map(|it| self.real_epoch(bounds, it)),
+            tail: Tail {
+                position: if log == its.first { (0, 0) } else { (1, log.0.into()) },
+                commit_state: log.commit_state(),
+            },
+            heard,
+            given: None,
+        };
+        RecoveryState::of(rank, memory, last_yes, !is_witness, &[])
+    }
+
+    /// How the library has a start go on from the stores that it holds, unless it must stop. Its epoch is the `next`.
+    fn adopt(
+        &self,
+        bounds: &Bounds,
+        [ranks, annexed]: [Stores; 2],
+        may_resize: bool,
+        next: history::Epoch,
+    ) -> Option<EpochConfig> {
+        // With these flaws a resize passes for a restart, with empty stores in the places of those that it lacks.
+        let is_lax = may_resize
+            && annexed == 0
+            && matches!(bounds.flaw, Some(Flaw::HalfSuffices | Flaw::WitnessSuffices));
+        let places = if is_lax { self.epochs[usize::from(self.last_epoch(ranks)?)].ranks } else { ranks };
+        let may_witness = !(is_lax && bounds.flaw == Some(Flaw::HalfSuffices));
+        let (mut all, size) = (RecoveryState::default().resizing(may_resize && !is_lax), places.count_ones());
+        for (rank, store) in (0..).map(Rank).zip(members(places).chain(members(annexed))) {
+            if ranks >> store & 1 == 1 {
+                all.merge(self.report(bounds, (rank, store), may_witness));
+            } else if annexed >> store & 1 == 1 {
+                all.merge(self.report(bounds, (rank, store), false).annexed(rank, store_id(store)));
+            }
         }
+        let job_config = JobConfig {
+            size,
+            budget_bytes: 0,
+            durability: Durability::Stored,
+            keep: 8,
+            policy: Policy::Direct,
+        };
+        let member_info = |(rank, store)| real::member_info(rank, store_id(store), job_config);
+        let member_infos = Vec::from_iter(members(places).enumerate().map(member_info));
+        all.adopt(&job_config, &member_infos, history::Epoch { size, ..next }, false).ok()
     }
 
     fn steps(&self, bounds: &Bounds) -> Vec<Step> {
@@ -170,9 +250,10 @@ impl Job {
         let subsets = |of: Stores| (0..=of).filter(move |it| it & !of == 0);
         let sizes = if usize::from(self.starts) < bounds.starts { bounds.sizes } else { &[] };
         for ranks in subsets(usable).filter(|it| sizes.contains(&it.count_ones())) {
-            steps.push(Step::Start { ranks, annexed: 0, may_resize: false });
             let others = self.among(usable & !ranks, |store| store.promised > 0);
-            steps.extend(subsets(others).map(|annexed| Step::Start { ranks, annexed, may_resize: true }));
+            for may_resize in [false, true] {
+                steps.extend(subsets(others).map(|annexed| Step::Start { ranks, annexed, may_resize }));
+            }
         }
         for (epoch, it) in (0..=self.starts).zip(&self.epochs) {
             let held = |stores| self.among(stores, |store| store.holder == Some(epoch));
@@ -223,27 +304,32 @@ impl Job {
 
     fn start(&mut self, bounds: &Bounds, [ranks, annexed]: [Stores; 2], may_resize: bool) -> Option<()> {
         let held = ranks | annexed;
-        let first = self.adopt(bounds, (held, ranks.count_ones()), may_resize)?;
-        let all = || members(held).map(|it| self.stores[usize::from(it)]);
-        let place = self.last_epoch(held)?;
-        let last = self.epochs[usize::from(place)];
-        let number = all().map(|store| store.promised).max()? + 1;
-        for lost in members(last.ranks & !held).filter(|_| !may_resize) {
-            self.stores[usize::from(lost)] = Store { promised: u8::MAX, ..Store::default() };
+        let last = self.epochs[usize::from(self.last_epoch(held)?)];
+        let lost = if may_resize || annexed != 0 { 0 } else { last.ranks & !held };
+        if self.among(lost, |store| store.promised > last.number) != 0 {
+            return None;
         }
-        self.starts += 1;
-        members(held).for_each(|it| self.stores[usize::from(it)].holder = Some(self.starts));
-        let unsaved = if bounds.flaw == Some(Flaw::UnwrittenAnnex) { ranks } else { held };
-        self.epochs[usize::from(self.starts)] = Epoch {
-            number,
-            ranks,
-            joint: last.still_joint() | u8::from(may_resize) << place,
-            unpromised: unsaved,
-            uninstalled: unsaved,
-            first,
-            decided: first,
-            logged: None,
+        let number = members(held).map(|it| self.stores[usize::from(it)].promised).max()? + 1;
+        let (place, unsaved) =
+            (self.starts + 1, if bounds.flaw == Some(Flaw::UnwrittenAnnex) { ranks } else { held });
+        self.epochs[usize::from(place)] =
+            Epoch { number, ranks, unpromised: unsaved, uninstalled: unsaved, ..Epoch::default() };
+        let EpochConfig { epoch, commit_state, .. } =
+            self.adopt(bounds, [ranks, annexed], may_resize, self.real_epoch(bounds, place))?;
+        let is_joint = |&earlier: &u8| {
+            let Epoch { number, ranks, .. } = self.epochs[usize::from(earlier)];
+            epoch.joint.iter().any(|it| {
+                it.number == u64::from(number) && members(ranks).map(store_id).eq(it.stores.iter().copied())
+            })
         };
+        let (joint, first) = ((0..place).filter(is_joint).map(|it| 1 << it).sum(), Log::of(&commit_state));
+        let parent =
+            (0..place).find(|&it| epoch.ancestors.first().is_some_and(|parent| parent.id == epoch_id(it)));
+        let it = &mut self.epochs[usize::from(place)];
+        (it.parent, it.joint, it.first, it.decided, self.starts) = (parent, joint, first, first, place);
+        members(lost)
+            .for_each(|it| self.stores[usize::from(it)] = Store { promised: u8::MAX, ..Store::default() });
+        members(held).for_each(|it| self.stores[usize::from(it)].holder = Some(place));
         Some(())
     }
 

@@ -18,8 +18,14 @@
 //! 3. *Install*: all store the epoch config.
 //! 4. *Start*.
 //!
+//! A whole job may have started on other machines, or with another size. Two steps then come before the promise:
+//!
+//! 1. *Find*: ranks list the stores beside their own that no rank has.
+//! 2. *Annex*: rank 0 deals those out. Ranks lock them, and send up their recovery state, and which blocks there are.
+//!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
+use super::history::inventory::{Candidate, Inventory};
 use super::history::state::{Epoch, EpochConfig, Handover, RecoveryState, Timeline};
 use super::membership::fencing::{Claim, Held};
 use coscatter_base::{CommitState, EpochId, Incarnation, Rank, Roster, Round, Stop, Time};
@@ -53,6 +59,9 @@ pub(crate) enum Order {
     Defer(Vec<Rank>, Duration),
     /// The running processes have missed the close of this epoch, which ends this commit state. They leave, as the others have.
     Leave(EpochId, CommitState),
+    Find,
+    /// Ranks let go of any others that they have annexed.
+    Annex(Vec<Candidate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +73,8 @@ pub(crate) enum Step {
     /// Done by all only if the old log has ended in another way.
     HandOver,
     Install,
+    Find,
+    Annex,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,11 +94,13 @@ pub(crate) struct News {
     ages: Vec<(Rank, Duration)>,
     /// The last entry of the latest log that has handed over, and the number of the epoch that it began.
     pub handed_over: Option<(u64, CommitState)>,
+    /// This goes up with any answer.
+    inventory: Box<Inventory>,
 }
 
 impl News {
     pub fn of_handover(handed_over: Option<(u64, CommitState)>) -> News {
-        News { ages: Vec::new(), handed_over }
+        News { handed_over, ..News::default() }
     }
 }
 
@@ -120,6 +133,11 @@ pub(crate) struct Attempt {
     /// When the old log has had long enough to hand over.
     pub expires_at: Option<Time>,
     pub epoch_config: Option<EpochConfig>,
+    pub inventory: Box<Inventory>,
+    /// The stores that the ranks are to annex. Each counts as a rank, from the job's size on.
+    pub annexed: Vec<Candidate>,
+    /// On rank 0, while some are: the recovery state without them.
+    pub unannexed: Option<Box<RecoveryState>>,
 }
 
 impl Attempt {
@@ -138,11 +156,15 @@ impl Attempt {
             last_commit: None,
             expires_at: None,
             epoch_config: None,
+            inventory: Box::default(),
+            annexed: Vec::new(),
+            unannexed: None,
         }
     }
 
     /// Takes in the news of other ranks.
     pub fn hear(&mut self, now: Time, news: News) {
+        self.inventory.merge(*news.inventory);
         for (rank, age) in news.ages {
             if let Some(claim) = self.claims.get_mut(rank.index()) {
                 claim.raise_age(now, age);
@@ -159,10 +181,10 @@ impl Attempt {
     }
 
     fn news(&mut self, mail: &Mail) -> News {
-        self.hear(mail.now, News { ages: vec![(mail.me, mail.now)], handed_over: None });
+        self.hear(mail.now, News { ages: vec![(mail.me, mail.now)], ..News::default() });
         let age = |rank: Rank| Some((rank, self.claims.get(rank.index())?.age(mail.now)));
         let ages = BTreeSet::from_iter(self.aged.iter().copied()).into_iter().filter_map(age).collect();
-        News { ages, handed_over: self.handed_over.clone() }
+        News { ages, ..News::of_handover(self.handed_over.clone()) }
     }
 
     /// Passes an order on to the children, and waits for them and for this rank.
@@ -182,6 +204,8 @@ impl Attempt {
             Order::Promise(..) => Step::Promise,
             Order::HandOver => Step::HandOver,
             Order::Install(_) => Step::Install,
+            Order::Find => Step::Find,
+            Order::Annex(_) => Step::Annex,
             Order::Start
             | Order::Abort(_)
             | Order::Dismiss(..)
@@ -211,6 +235,7 @@ impl Attempt {
         match self.roster.topology().parent(mail.me) {
             Some(parent) if self.awaited.is_empty() => {
                 let news = if step == Step::MembershipCheck { self.news(mail) } else { News::default() };
+                let news = News { inventory: std::mem::take(&mut self.inventory), ..news };
                 mail.send(
                     parent,
                     Topic::Recovery,

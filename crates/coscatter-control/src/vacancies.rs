@@ -94,8 +94,8 @@ struct Lease {
 /// Each begins with the spare's name and the number of the poll.
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
-    /// "Of which of these owners do you have all blocks?" Those of rank 0 stand for the others'.
-    Ask(Vec<Rank>, Vec<BlockId>),
+    /// "Of which of these owners do you have all blocks?" Each round is given by rank 0's block, and its number of ranks.
+    Ask(Vec<Rank>, Vec<(BlockId, u32)>),
     Holds(Vec<Rank>),
     /// The lease, and whether it is a renewal.
     Request(Lease, bool),
@@ -168,7 +168,7 @@ impl Poll {
             holders.iter().for_each(|&holder| asked.entry(holder).or_default().push(owner));
         }
         for (holder, owners) in asked {
-            send(holder, Message::Ask(owners, coordinator.commit_state.blocks_of(Rank(0)).collect()));
+            send(holder, Message::Ask(owners, coordinator.commit_state.stored_rounds().collect()));
         }
         if self.unheld.is_empty() {
             for (voter, _) in
@@ -266,7 +266,7 @@ impl Vacancies {
         let holders = |owner: Rank| {
             let extra =
                 coordinator.epoch_config.extra_replicas.iter().filter(|it| it.0 == owner).map(|it| it.1);
-            let all = [owner].into_iter().chain(roster.topology().partner(owner)).chain(extra);
+            let all = roster.topology().holders(owner).chain(extra);
             (owner, all.filter(|it| !gone.contains(it)).collect())
         };
         self.polled += 1;
@@ -275,7 +275,7 @@ impl Vacancies {
             began: mail.now,
             lease: Lease { vacancy, holders: BTreeSet::new() },
             is_renewal: offer.taken.is_some(),
-            unheld: roster.topology().ranks().map(holders).collect(),
+            unheld: roster.topology().ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
             votes: BTreeSet::new(),
             repeat_at: mail.now,
         })
@@ -327,7 +327,9 @@ impl Vacancies {
         match (message, coordinator, poll) {
             // A rank that has restarted on its disk answers too, though it can't join before the vacancy is filled.
             (Message::Ask(mut owners, blocks), ..) => {
-                owners.retain(|&owner| blocks.iter().all(|&id| is_settled(BlockId { owner, ..id })));
+                owners.retain(|&owner| {
+                    blocks.iter().all(|&(id, ranks)| owner.0 >= ranks || is_settled(BlockId { owner, ..id }))
+                });
                 mail.offer(from, Topic::Vacancies, &(spare, number, Message::Holds(owners)));
             }
             // Hosts that fell silent together wake one after the other. When the first answers, the channels give the rest time.

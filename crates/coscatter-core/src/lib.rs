@@ -9,5 +9,5 @@ pub mod halo;
 pub mod node;
 pub mod wire;
 
-pub use blocks::{CheckpointIndex, Extent, Label};
+pub use blocks::{AND_FOLLOWING, CheckpointIndex, Extent, Label};
 pub use node::Node;

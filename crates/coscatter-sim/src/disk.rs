@@ -2,10 +2,13 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest, Location, Outcome, Round};
+use coscatter_base::{
+    AnnexedStore, Batch, BlockId, DiskReply, DiskRequest, Location, OtherStore, Outcome, Rank, Round,
+};
 use coscatter_control::history::state::Timeline;
 use coscatter_control::restored_state;
 use fastrand::Rng;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -77,6 +80,9 @@ pub struct Disk {
     /// Removals are not synced, so a power loss can bring these back.
     removed: Vec<(BlockId, Rc<[Bytes]>)>,
     backups: Vec<Image>,
+    /// The stores on its machine that no rank has as its own, and those of them that it has annexed.
+    pub beside: Rc<RefCell<BTreeMap<Rank, Image>>>,
+    annexed: Vec<Rank>,
 }
 
 impl Disk {
@@ -135,6 +141,17 @@ impl Disk {
                 None
             }
             DiskRequest::CheckBlocks | DiskRequest::LookBeside => None,
+            DiskRequest::FindStores(..) => Some(DiskReply::Found(self.others(|_| true))),
+            DiskRequest::Annex(ranks) => Some(DiskReply::Annexed(self.annex(ranks))),
+            DiskRequest::SaveAnnexed(states) => self.save_annexed(states),
+            DiskRequest::ClearAnnexed => {
+                let (mut beside, annexed) = (self.beside.borrow_mut(), std::mem::take(&mut self.annexed));
+                beside
+                    .iter_mut()
+                    .filter(|(rank, _)| annexed.contains(rank))
+                    .for_each(|(_, it)| it.sealed.clear());
+                None
+            }
             DiskRequest::Seal(id) => {
                 let Some(records) = self.drafts.remove(&id).flatten().filter(|_| sound) else {
                     return Some(DiskReply::Sealed(id, Err(error())));
@@ -166,7 +183,7 @@ impl Disk {
                     self.image.sealed.get(&id).filter(|_| !failing).map(one).ok_or_else(error),
                 ))
             }
-            DiskRequest::Load(id, first) => {
+            DiskRequest::Load(id, first) | DiskRequest::LoadFew(id, first) => {
                 // Blocks here are small, so each disk has a number of batches and not a size.
                 let batch = |all: &Rc<[Bytes]>| {
                     let most = all.len().div_ceil(1 + (self.image.id % 3) as usize);
@@ -177,6 +194,46 @@ impl Disk {
                 Some(DiskReply::Loaded(id, records.map(batch).ok_or_else(error)))
             }
         }
+    }
+
+    /// The stores beside this one that hold blocks.
+    pub fn look_beside(&self) -> DiskReply {
+        DiskReply::Beside(self.others(|it| !it.sealed.is_empty()))
+    }
+
+    fn others(&self, is_wanted: impl Fn(&Image) -> bool) -> Vec<OtherStore> {
+        let other = |(&rank, image): (&Rank, &Image)| OtherStore {
+            rank,
+            id: image.id,
+            job: None,
+            is_locked: false,
+            saved: image.saved.clone(),
+            blocks: image.sealed.keys().copied().collect(),
+            path: format!("rank-{rank}"),
+            location: image.location,
+        };
+        self.beside.borrow().iter().filter(|(_, it)| it.saved.is_some() && is_wanted(it)).map(other).collect()
+    }
+
+    fn annex(&mut self, ranks: Vec<Rank>) -> Vec<AnnexedStore> {
+        self.annexed = ranks;
+        let annex = |&rank: &Rank| {
+            let Image { id, location, saved, sealed, .. } = self.beside.borrow().get(&rank)?.clone();
+            let blocks = sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect();
+            Some(AnnexedStore { rank, id, location, saved: saved?, blocks })
+        };
+        self.annexed.iter().filter_map(annex).collect()
+    }
+
+    /// Saves one of the states. The others take a step each, so a crash can come between them.
+    fn save_annexed(&mut self, mut states: Vec<(Rank, Bytes)>) -> Option<DiskReply> {
+        let Some((rank, state)) = states.pop() else { return Some(DiskReply::Saved(Ok(()))) };
+        if let Some(other) = self.beside.borrow_mut().get_mut(&rank) {
+            other.saved = Some(state);
+            self.image.sealed.extend(other.sealed.clone());
+        }
+        self.queue.push_front(DiskRequest::SaveAnnexed(states));
+        None
     }
 
     /// Keeps the last few images, and a few from long ago.

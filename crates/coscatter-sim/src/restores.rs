@@ -28,7 +28,10 @@ impl Restore {
         (rank, checkpoint): (Rank, &Arc<CheckpointRecord>),
         must_reach: bool,
     ) -> Restore {
-        let own = judge.taken(checkpoint).ok().map(|taken| (rank, taken.ranges[rank.index()].clone()));
+        let own = judge
+            .taken(checkpoint)
+            .ok()
+            .and_then(|taken| Some((rank, taken.ranges.get(rank.index())?.clone())));
         let (owner, range) = own.filter(|_| rng.one_in(3)).unwrap_or_else(|| {
             let first = rng.u64(..=checkpoint.items);
             (Rank(rng.u32(..checkpoint.ranks.max(1))), first..rng.u64(first..=checkpoint.items))

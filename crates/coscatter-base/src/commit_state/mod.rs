@@ -130,8 +130,20 @@ impl CommitState {
 
     /// All of `owner`'s blocks that must be on disks: those of the readable scatters, and of the last checkpoint.
     pub fn blocks_of(&self, owner: Rank) -> impl Iterator<Item = BlockId> {
-        let of_scatters = self.readable().map(move |record| record.block(owner));
-        of_scatters.chain(self.checkpoint.as_ref().map(|checkpoint| checkpoint.block(owner)))
+        self.stored_rounds()
+            .filter(move |(_, ranks)| owner.0 < *ranks)
+            .map(move |(id, _)| BlockId { owner, ..id })
+    }
+
+    /// For each of those rounds: rank 0's block, and how many ranks the job had then.
+    pub fn stored_rounds(&self) -> impl Iterator<Item = (BlockId, u32)> {
+        let of_scatters = self.readable().map(|record| (record.block(Rank(0)), record.ranks));
+        of_scatters.chain(self.checkpoint.as_ref().map(|it| (it.block(Rank(0)), it.ranks)))
+    }
+
+    /// The owners of all those blocks. After a resize they may be more than the job has ranks, or fewer.
+    pub fn owners(&self) -> impl Iterator<Item = Rank> + use<> {
+        (0..self.stored_rounds().map(|(_, ranks)| ranks).max().unwrap_or(0)).map(Rank)
     }
 
     /// Whether a block is among [those of](Self::blocks_of) its owner.

@@ -60,6 +60,9 @@ pub struct Args {
     /// Give it in place of --node or --first-rank
     #[arg(long, help_heading = FAULTS)]
     pub spare: bool,
+    /// Resume from the stores of another number of ranks, if most voters' stores and all kept blocks are on these machines
+    #[arg(long, help_heading = FAULTS)]
+    pub resize: bool,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
     pub restart_on: RestartOn,

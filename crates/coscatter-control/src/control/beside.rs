@@ -1,4 +1,4 @@
-//! A job must not pass over its own stores, as it would when its machines have changed places.
+//! A job must not pass over its own stores, as it would when its machines have changed places and it cannot annex them.
 //!
 //! A store is *passed over* if it lies beside a rank's own, and no rank of the roster has it, or only an older copy of it. One from before the epoch
 //! that the job goes on from is only left over: the job has been through a recovery without it.
@@ -21,11 +21,14 @@ use std::collections::BTreeSet;
 /// How many are named.
 const MOST_NAMED: usize = 4;
 
-/// Whether some owner and its partner both lack the last scatter or checkpoint that `next` keeps.
+/// Whether all holders of some owner's blocks lack the last scatter or checkpoint that `next` keeps.
 pub(super) fn may_lack_blocks(all: &RecoveryState, roster: &Roster, next: &EpochConfig) -> bool {
-    let Some(last) = next.commit_state.blocks_of(Rank(0)).max() else { return false };
+    let Some((last, ranks)) = next.commit_state.stored_rounds().max() else { return false };
     let lacking = BTreeSet::from_iter(all.without_blocks_since(last.round));
-    lacking.iter().any(|&owner| roster.topology().partner(owner).is_none_or(|it| lacking.contains(&it)))
+    let extra_replicas = next.extra_replicas.iter().filter(|(_, holder)| !lacking.contains(holder));
+    let elsewhere = BTreeSet::from_iter(extra_replicas.map(|(owner, _)| *owner));
+    let mut owners = (0..ranks).map(Rank).filter(|owner| !elsewhere.contains(owner));
+    owners.any(|owner| roster.topology().holders(owner).all(|it| lacking.contains(&it)))
 }
 
 impl Control {
@@ -60,6 +63,12 @@ impl Control {
         }
     }
 
+    /// The ranks of one job may be different programs, each with a name of its own.
+    pub(super) fn job_names(&self, mail: &Mail) -> BTreeSet<u64> {
+        let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
+        claims.map(|claim| claim.job).chain([self.directory.job()]).collect()
+    }
+
     /// Unless the job `is_short` of logs or blocks, only a store that knows more than the job is named.
     fn name_passed_over(
         &self,
@@ -70,11 +79,11 @@ impl Control {
         let member_infos = mail.channels.roster()?.member_infos();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
         let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
-        // The ranks of one job may be different programs, each with a name of its own.
-        let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
-        let names = BTreeSet::from_iter(claims.map(|claim| claim.job).chain([self.directory.job()]));
+        let names = self.job_names(mail);
+        let is_annexed = |id| self.attempt.iter().flat_map(|it| &it.annexed).any(|it| it.store == id);
         let is_passed_over = |store: &&OtherStore| {
-            if store.job.is_some_and(|job| !names.contains(&job)) {
+            if store.job.is_some_and(|job| !names.contains(&job)) || (last.is_some() && is_annexed(store.id))
+            {
                 return false;
             }
             // Its epoch can't be read. But a job that has a history in this format has gone on without it.

@@ -3,6 +3,7 @@
 //! The `directory` finds the ranks, by the rules of `fencing`. A `recovery` begins an epoch among all of them,
 //! and `recovering` has this rank's part in it. The epoch's `coordinator` decides its rounds.
 
+mod annexing;
 mod beside;
 mod newcomers;
 mod recovering;
@@ -18,11 +19,12 @@ use crate::membership::members::decode_state;
 use crate::membership::store_kind::StoreKind;
 use crate::recovery::{Attempt, Ballot, PendingConfig, Step};
 use crate::vacancies::Vacancies;
+use annexing::Annexing;
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
-    CheckpointRecord, CommitState, Durability, EpochId, Fault, Location, Malformed, MemberInfo, OtherStore,
-    Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
+    BlockId, CheckpointRecord, CommitState, DiskRequest, Durability, EpochId, Fault, Location, Malformed,
+    MemberInfo, OtherStore, Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
 };
 use coscatter_channel::Mail;
 use std::collections::VecDeque;
@@ -40,6 +42,10 @@ pub enum Output {
     Save(Bytes),
     /// Have the store look beside itself, and call [`Control::found_beside`].
     LookBeside,
+    /// Pass on a request about other stores, and give the reply to [`Control::found_stores`], [`Control::annexed`] or [`Control::saved`].
+    Disk(DiskRequest),
+    /// These blocks of annexed stores are now in this rank's own.
+    Acquired(Vec<BlockId>),
     /// Drop the open round.
     Sealed,
     /// Call [`Control::report_state`].
@@ -59,6 +65,8 @@ pub enum Output {
 /// Who waits for a save.
 enum Saver {
     Recovery(Ballot, Step),
+    /// The same, for the annexed stores. This rank's own comes next.
+    Annexed(Ballot, Step),
     /// An epoch that was handed over, and has begun already.
     EpochConfig,
     Log(EpochId),
@@ -104,6 +112,7 @@ pub struct Control {
     resave: Option<(Time, Saver)>,
     cannot_save: bool,
     beside: Vec<OtherStore>,
+    annexing: Box<Annexing>,
     vacancies: Box<Vacancies>,
     out: VecDeque<Output>,
 }
@@ -130,15 +139,20 @@ impl Control {
         };
         let (saved, members) = saved.as_ref().and_then(&mut read).unzip();
         let labels = Vec::from_iter(labels.iter().filter_map(|it| Some(read(it)?.0)));
+        let has_blocks = !labels.is_empty();
         let (memory, other_labels) = Memory::recall(saved, labels);
+        // A store without blocks may have been annexed long ago, so only the whole job can judge that.
+        let (stored, size) = (memory.epoch.as_ref().map(|epoch| epoch.size), settings.job_config.size);
+        let other_size = stored.filter(|&it| has_blocks && it != size);
+        out.extend(other_size.map(|stored| Output::Stopped(Stop::OtherSize { stored, size })));
         let origin = members.as_ref().map(|it| it.origin(&memory, &location)).unwrap_or_default();
         let mut directory = Directory::new(member_info, job, seeds);
         directory.recalled.extend(members.iter().flat_map(|it| it.recall(started)));
+        directory
+            .recalled
+            .retain(|held| held.at(Time::ZERO).member_info.job_config.size == settings.job_config.size);
         directory.vetting = Vetting::of(other_labels.iter().chain([&memory]), &origin);
         directory.lineage = memory.epoch.iter().flat_map(Epoch::lineage).collect();
-        let epochs = || other_labels.iter().chain([&memory]).filter_map(|it| it.epoch.as_ref());
-        let foreign = epochs().find(|epoch| epoch.size != settings.job_config.size);
-        out.extend(foreign.map(|epoch| refuse(format!("the store of a job of {} ranks", epoch.size))));
         Control {
             settings: *settings,
             entropy,
@@ -163,6 +177,7 @@ impl Control {
             resave: None,
             cannot_save: false,
             beside: Vec::new(),
+            annexing: Box::default(),
             vacancies: Box::default(),
             out,
         }
@@ -363,8 +378,9 @@ impl Control {
             // The commit stands whether or not this disk takes it, and the next save has it too.
             Some(Saver::Given) => {}
             Some(Saver::Parting(stop)) => self.out.push_back(Output::Stopped(stop)),
-            Some(Saver::Recovery(ballot, _)) if ballot != self.ballot => {}
-            Some(Saver::Recovery(_, step)) if result.is_ok() => self.done(mail, mail.me, step, None),
+            Some(Saver::Recovery(ballot, _) | Saver::Annexed(ballot, _)) if ballot != self.ballot => {}
+            Some(Saver::Annexed(_, step)) => self.saved_annexed(mail, step, result),
+            Some(Saver::Recovery(_, step)) if result.is_ok() => self.save_annexed(mail, step),
             Some(Saver::EpochConfig) if result.is_ok() || self.resave.is_some() => {}
             failed => self.resave = failed.map(|saver| (mail.now + 5 * ATTEMPT_GAP, saver)),
         }

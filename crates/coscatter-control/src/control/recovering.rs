@@ -96,12 +96,18 @@ impl Control {
         let held = claims.iter().map(|claim| Held::new(mail.now, claim.clone())).collect();
         (self.ballot, self.attempt) = (ballot, Some(Attempt::new(ballot, roster, held)));
         self.resave.take_if(|(_, saver)| matches!(saver, Saver::Recovery(..)));
+        self.release_annexed();
         self.obey(mail, Order::MembershipCheck(claims));
         Ok(())
     }
 
     fn obey(&mut self, mail: &mut Mail, order: Order) {
         let Some(attempt) = self.attempt.as_mut().filter(|_| !self.directory.has_withdrawn) else { return };
+        let is_starting =
+            self.coordinator.is_none() && self.settings.job_config.durability == Durability::Stored;
+        if matches!(order, Order::Find | Order::Annex(_)) && !is_starting {
+            return tracing::warn!("rank 0 has asked a running or bare rank for other stores");
+        }
         attempt.pass_on(mail, &order);
         match order {
             Order::MembershipCheck(_) => self.out.push_back(Output::ReportState),
@@ -110,14 +116,17 @@ impl Control {
                 self.seal();
                 self.out.push_back(Output::ReportState);
             }
-            Order::Look(last)
-                if self.coordinator.is_none()
-                    && self.settings.job_config.durability == Durability::Stored =>
-            {
+            Order::Look(last) if is_starting => {
                 attempt.last = last;
                 self.out.push_back(Output::LookBeside);
             }
             Order::Look(_) => self.done(mail, mail.me, Step::Look, None),
+            Order::Find => self.find_stores(mail),
+            Order::Annex(stores) => {
+                let folders = stores.iter().filter(|it| it.finder == mail.me).map(|it| it.folder).collect();
+                attempt.annexed = stores;
+                self.annex(folders);
+            }
             // Every epoch needs every rank's promise, so another process has been this rank meanwhile.
             // One that has begun no epoch has only an old disk to show for it.
             Order::Promise(_, Some(last), ..)
@@ -214,9 +223,7 @@ impl Control {
             .iter()
             .map(|id| id.owner)
             .chain(rosters.flat_map(|roster| roster.topology().primaries(me)));
-        let is_extra_replica = |&owner: &Rank| {
-            owner != me && owner.index() < topology.size() && topology.partner(owner) != Some(me)
-        };
+        let is_extra_replica = |&owner: &Rank| topology.holders(owner).all(|holder| holder != me);
         let extra_replicas = Vec::from_iter(held.filter(is_extra_replica).collect::<BTreeSet<Rank>>());
         let is_fresh = self
             .coordinator
@@ -234,6 +241,7 @@ impl Control {
         let last_yes = self.last_yes.or(parting_yes.filter(is_last).map(|(_, round)| round));
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
+            .resizing(self.directory.may_resize)
             .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
                 self.coordinator.as_ref().map(|coordinator| &coordinator.epoch_config.epoch),
@@ -257,6 +265,8 @@ impl Control {
             );
         let (step, number) = (attempt.step, self.coordinator.as_ref().map(|it| it.epoch_config.epoch.number));
         self.hear_news(mail, News::of_handover(number.zip(self.handed_over.clone())));
+        let has_strays = !self.beside.is_empty() && !self.strays(mail, &self.beside).is_empty();
+        self.attempt.iter_mut().for_each(|attempt| attempt.inventory.has_strays |= has_strays);
         self.done(mail, me, step, Some(recovery_state));
     }
 
@@ -298,6 +308,7 @@ impl Control {
             size: job_config.size,
             voters,
             ancestors: Vec::new(),
+            joint: Vec::new(),
         };
         let promise = |handover, last_commit| {
             Order::Promise(
@@ -329,11 +340,35 @@ impl Control {
             Step::Seal if let Some(stragglers) = recovery_state.stragglers(member_infos) => {
                 send_off(stragglers)
             }
-            Step::Seal => match adopt() {
+            Step::Seal if attempt.must_find_stores(&recovery_state) => Order::Find,
+            Step::Find
+                if let stores = attempt.inventory.choose(&recovery_state, job_config.size)
+                    && (recovery_state.may_resize() || !stores.is_empty()) =>
+            {
+                attempt.unannexed = Some(Box::new(recovery_state));
+                Order::Annex(stores)
+            }
+            Step::Annex if let Some(unannexed) = attempt.unannexed.take() => {
+                match adopt().and_then(|it| attempt.inventory.demand_blocks(&it.commit_state).map(|()| it)) {
+                    Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
+                    Err(stop) if recovery_state.may_resize() => Order::Abort(attempt.with_folders(stop)),
+                    // Nobody has asked for this, so the job may still go on from its ranks' own stores.
+                    Err(stop) => {
+                        tracing::warn!(
+                            "the stores that no rank has are left alone: {}",
+                            attempt.with_folders(stop)
+                        );
+                        attempt.recovery_state = Some(*unannexed);
+                        Order::Annex(Vec::new())
+                    }
+                }
+            }
+            Step::Seal | Step::Find | Step::Annex => match adopt() {
                 Ok(epoch_config) if may_lack_blocks(&recovery_state, &attempt.roster, &epoch_config) => {
                     Order::Look(recovery_state.last_epoch().cloned())
                 }
                 Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
+                Err(stop @ Stop::OtherSize { .. }) => Order::Abort(stop),
                 // The survivors wait for the originals, or to be ended.
                 Err(ref stop @ (Stop::Copied { ref ranks } | Stop::Unfenced { ref ranks, .. }))
                     if recovery_state.is_running() =>
@@ -431,7 +466,9 @@ impl Control {
         self.save(mail, saver);
     }
 
-    fn start(&mut self, mail: &mut Mail, roster: Arc<Roster>, epoch_config: EpochConfig) {
+    fn start(&mut self, mail: &mut Mail, roster: Arc<Roster>, mut epoch_config: EpochConfig) {
+        epoch_config.epoch.joint.clear();
+        self.leave_joint_quorum(mail);
         tracing::info!(epoch = epoch_config.epoch.number, decided = %epoch_config.commit_state.decided(), "an epoch begins");
         self.directory.begin(&epoch_config.epoch);
         let coordinator =

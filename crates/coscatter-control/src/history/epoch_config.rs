@@ -43,7 +43,7 @@ pub struct Ancestor {
 }
 
 impl Ancestor {
-    /// Stands for the term after a handover, or with a witness. Either shows that no further commit was decided in any term.
+    /// Stands for the term after a handover, with a witness, or with most voters' locks in a resize. Each shows that no further commit was decided in any term.
     pub const EVERY_TERM: u64 = u64::MAX;
 }
 
@@ -62,6 +62,17 @@ pub struct Epoch {
     pub voters: Vec<(Rank, u64)>,
     /// The last few epochs that it descends from, its parent first. A greater number does not show ancestry.
     pub ancestors: Vec<Ancestor>,
+    /// Until it is known to have begun: the earlier voters of whom a majority is needed too, in order to adopt it.
+    pub joint: Vec<Quorum>,
+}
+
+/// The voters of an epoch, wherever their stores are.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Quorum {
+    /// That epoch's number.
+    pub number: u64,
+    /// The names of their stores.
+    pub stores: Vec<u64>,
 }
 
 impl Epoch {

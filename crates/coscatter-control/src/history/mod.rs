@@ -2,4 +2,5 @@
 
 pub(crate) mod epoch_config;
 pub(crate) mod handover;
+pub(crate) mod inventory;
 pub mod state;

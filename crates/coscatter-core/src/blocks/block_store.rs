@@ -53,6 +53,12 @@ impl BlockStore {
         BlockStore { sealed: written.clone(), written, ..BlockStore::default() }
     }
 
+    /// The disk has taken these from another store.
+    pub fn acquire(&mut self, blocks: &[BlockId]) {
+        self.written.extend(blocks);
+        self.sealed.extend(blocks);
+    }
+
     pub fn block(&self, id: BlockId) -> Option<&Arc<Block>> {
         self.blocks.get(&id).or(self
             .cached

@@ -14,14 +14,14 @@ pub(crate) struct Holders {
 impl Holders {
     /// Whether `rank` must have `owner`'s blocks on its disk.
     pub(super) fn must_hold(&self, rank: Rank, owner: Rank) -> bool {
-        rank == owner || self.roster.topology().primaries(rank).contains(&owner)
+        self.roster.topology().holders(owner).any(|holder| holder == rank)
     }
 
     /// The ranks that may hold a block of `owner`'s, the likeliest first.
     pub(super) fn of(&self, owner: Rank) -> Vec<Rank> {
-        let partner = self.roster.topology().partner(owner).filter(|_| self.durability == Durability::Stored);
+        let copies = if self.durability == Durability::Stored { 2 } else { 1 };
         let extra_replicas =
             self.extra_replicas.iter().filter(|(of, _)| *of == owner).map(|(_, holder)| *holder);
-        [owner].into_iter().chain(partner).chain(extra_replicas).collect()
+        self.roster.topology().holders(owner).take(copies).chain(extra_replicas).collect()
     }
 }

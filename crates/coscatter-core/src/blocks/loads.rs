@@ -7,6 +7,8 @@ use super::Results;
 use super::assembly::{Assembly, Quantum};
 use super::message::{Message, Nonce, Refusal};
 use super::replies::Replies;
+use bytes::Bytes;
+use coscatter_base::codec::encode;
 use coscatter_base::{BATCH_BYTES, Batch, BlockId, DiskRequest, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use coscatter_data::combine::{Block, BlockError};
@@ -14,6 +16,9 @@ use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// Added to the number of a record that a caller restores, this asks for a short batch from there on, encoded as one.
+pub const AND_FOLLOWING: u64 = 1 << 63;
 
 /// How long after [`DiskReply::NotNow`](coscatter_base::DiskReply::NotNow) a block is asked for again.
 const RELOAD_GAP: Duration = Duration::from_millis(200);
@@ -128,12 +133,13 @@ impl Results {
     }
 
     pub(super) fn load(&mut self, load: Load) {
-        let request = if matches!(load.purpose, Purpose::Restore(_)) {
-            DiskRequest::LoadOne
-        } else {
-            DiskRequest::Load
-        };
-        self.block_store.disk.push_back(request(load.id, load.first));
+        self.block_store.disk.push_back(match load.purpose {
+            Purpose::Restore(_) if load.first >= AND_FOLLOWING => {
+                DiskRequest::LoadFew(load.id, load.first - AND_FOLLOWING)
+            }
+            Purpose::Restore(_) => DiskRequest::LoadOne(load.id, load.first),
+            Purpose::Fetch(..) | Purpose::Build | Purpose::Nothing => DiskRequest::Load(load.id, load.first),
+        });
         self.loads.asked.push_back(load);
     }
 
@@ -157,7 +163,10 @@ impl Results {
                 assembly.end_batch(total);
             }
             (Purpose::Restore(to), _) => {
-                self.loaded_to_restore(mail, (to, id, load.first), records.into_iter().next())
+                let reply = |first: &Bytes| {
+                    if load.first >= AND_FOLLOWING { encode(&records).into() } else { first.clone() }
+                };
+                self.loaded_to_restore(mail, (to, id, load.first), records.first().map(reply))
             }
             (Purpose::Build | Purpose::Nothing, _) => {}
         }

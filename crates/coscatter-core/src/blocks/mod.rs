@@ -23,6 +23,7 @@ pub use block_store::Label;
 pub use checkpoint::{CheckpointIndex, Extent};
 pub(crate) use checkpoint::{CheckpointLabel, Draft};
 pub(crate) use holders::Holders;
+pub use loads::AND_FOLLOWING;
 pub(crate) use reader::Reading;
 
 use assembly::Quantum;
@@ -128,8 +129,11 @@ impl Results {
 
     fn note_surplus(&mut self, commit_state: &CommitState) {
         let surplus = commit_state.kept().iter().rev().skip(self.settings.job_config.keep as usize);
-        self.block_store.surplus =
-            surplus.chain(commit_state.pinned()).map(|record| record.block(self.settings.rank)).collect();
+        self.block_store.surplus = surplus
+            .chain(commit_state.pinned())
+            .filter(|record| self.settings.rank.0 < record.ranks)
+            .map(|record| record.block(self.settings.rank))
+            .collect();
         self.has_surplus = !self.block_store.surplus.is_empty();
         self.block_store.surplus.iter().for_each(|id| _ = self.block_store.blocks.remove(id));
     }

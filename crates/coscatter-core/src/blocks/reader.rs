@@ -90,7 +90,7 @@ impl Reader {
         if self.next_nonce == 0 {
             self.next_nonce = mix(holders.roster.member_infos()[mail.me.index()].incarnation.0) / 2;
         }
-        let last_rank = self.settings.job_config.size as usize - 1;
+        let last_rank = record.ranks.saturating_sub(1) as usize;
         let owner =
             |run: &Vec<u64>| Some(Rank(layout.owner(*run.first()?).unwrap_or(0).min(last_rank) as u32));
         let mut waiting =

@@ -115,8 +115,12 @@ impl Repair {
         // A rank that is catching up is in no round, so the bound leaves it 6 blocks and 2 for each primary. Besides
         // these, it may be sending a batch to each primary and to its partner, and have one block cached for reads.
         self.room = (primaries.len() + 2).min(MOST_IN_TRANSIT);
-        for owner in primaries.into_iter().chain([me]) {
-            for id in commit_state.readable().map(|record| record.block(owner)) {
+        for rank in primaries.into_iter().chain([me]) {
+            let blocks = |&record: &Record| {
+                rank.stands_for(record.ranks, holders.roster.topology().size())
+                    .map(move |owner| record.block(owner))
+            };
+            for id in commit_state.readable().flat_map(blocks) {
                 if is_put_off && !block_store.sealed.contains(&id) {
                     self.to_retry.insert(id);
                 } else {

@@ -106,6 +106,8 @@ pub struct Job {
     pub trace: u8,
     /// The job's name, for the processes that start from now on.
     pub job_name: u64,
+    /// Whether those have `COSCATTER_RESIZE`.
+    pub may_resize: bool,
     /// The frames between hosts, while they are counted.
     pub traffic: Option<Traffic>,
     /// Makes the store that an earlier run may have left on the machine where a rank restarts.
@@ -130,6 +132,7 @@ impl Job {
             frames: 0,
             trace,
             job_name: 0,
+            may_resize: false,
             traffic: None,
             store_of_another_run: None,
             scenario,
@@ -210,8 +213,15 @@ impl Job {
             estimates: true,
             planted: scenario.planted,
         };
+        let mut node = Box::new(Node::new(settings, boot));
+        if self.may_resize {
+            node.allow_resize();
+        }
+        if !disk.beside.borrow().is_empty() {
+            node.handle(Time::ZERO, Event::Disk(disk.look_beside()));
+        }
         self.processes.push(Process {
-            node: Some(Box::new(Node::new(settings, boot))),
+            node: Some(node),
             caller: Caller::new(pid, rank),
             disk,
             roster: None,

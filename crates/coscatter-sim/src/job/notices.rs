@@ -90,7 +90,10 @@ impl Job {
         let (process, rank) = (&mut self.processes[pid], self.net.ends[pid].rank);
         let (roster, earlier) =
             (process.roster.clone().expect("a roster comes first"), &process.caller.commit_state);
-        let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
+        // An earlier launch had other disks.
+        let had_losses =
+            !self.judge.losses.is_empty() || self.judge.left_open.contains_key(&commit_state.last_commit());
+        let topology = roster.topology();
         if self.scenario.fault_mix != FaultMix::Hostile {
             check_kept(rank, last_commit(earlier).as_ref(), &commit_state)?;
             check_kept(rank, process.disk.image.given.as_ref(), &commit_state)?;

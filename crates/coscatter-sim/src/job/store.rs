@@ -5,7 +5,7 @@ use crate::agenda::{Draw, Due, Pid, us};
 use crate::disk::Health;
 use crate::mangle;
 use anyhow::{Result, ensure};
-use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest};
+use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest, Rank};
 use coscatter_core::node::Event;
 
 const MAX_SAVED_BYTES: usize = 60 << 10;
@@ -20,10 +20,10 @@ impl Job {
             }
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
             DiskRequest::Load(..) | DiskRequest::LoadOne(..) => self.cue(pid, Cue::Load),
-            // Nothing deletes a simulated file while its rank runs, and each disk has one store.
+            // Nothing deletes a simulated file while its rank runs.
             DiskRequest::CheckBlocks => return Ok(()),
             DiskRequest::LookBeside => {
-                self.give(pid, Event::Disk(DiskReply::Beside(Vec::new())));
+                self.give(pid, Event::Disk(self.processes[pid].disk.look_beside()));
                 return Ok(());
             }
             _ => {}
@@ -84,8 +84,10 @@ impl Job {
         let (process, rank) = (&self.processes[pid], self.net.ends[pid].rank);
         let is_judged = self.scenario.is_stored() && self.judge.checks_answers();
         let Some(roster) = process.roster.as_ref().filter(|_| is_judged) else { return Vec::new() };
-        let (owners, kept) =
-            (roster.topology().primaries(rank).into_iter().chain([rank]), &process.caller.commit_state);
+        let (mut ranks, kept) = (roster.topology().primaries(rank), &process.caller.commit_state);
+        ranks.push(rank);
+        let owners =
+            kept.owners().filter(|owner| ranks.contains(&Rank(owner.0 % self.scenario.job_config.size)));
         let blocks = owners.flat_map(|owner| kept.blocks_of(owner));
         blocks.filter(|id| !process.disk.image.sealed.contains_key(id)).collect()
     }

@@ -36,8 +36,7 @@ impl Judge {
         (round, epoch): (Round, EpochId),
         calls: &BTreeMap<Rank, (Pid, Submission)>,
     ) -> Result<()> {
-        let (ranks, mut terms, mut ranges, mut bytes) =
-            (self.scenario.job_config.size, None, Vec::new(), Vec::new());
+        let (ranks, mut terms, mut ranges, mut bytes) = (self.ranks_in(round), None, Vec::new(), Vec::new());
         for rank in (0..ranks).map(Rank) {
             match calls.get(&rank) {
                 Some((_, Submission::Checkpoint(its, items))) if its == *terms.get_or_insert(its) => {

@@ -119,6 +119,8 @@ pub struct Judge {
     pub took: [bool; RARE_PATHS.len()],
     /// The messages of surveys and plans that ranks have sent and received.
     pub plan_messages: u64,
+    /// The rounds that were open when a launch ended, each with that launch's number of ranks.
+    pub left_open: BTreeMap<Round, u32>,
 }
 
 impl Judge {
@@ -158,7 +160,24 @@ impl Judge {
             closers: BTreeMap::new(),
             took: Default::default(),
             plan_messages: 0,
+            left_open: BTreeMap::new(),
         }
+    }
+
+    /// All processes have ended, and the job starts again on the ranks of `scenario`.
+    #[cfg(test)]
+    pub fn relaunch(&mut self, scenario: Rc<Scenario>) {
+        for &round in self.calls.keys() {
+            self.left_open.entry(round).or_insert(self.scenario.job_config.size);
+        }
+        (self.witnesses, self.enrolled) =
+            (vec![Witness::default(); scenario.size()], vec![None; scenario.size()]);
+        (self.losses, self.outcasts, self.joined_as_newest) = Default::default();
+        (self.scenario, self.any_restart) = (scenario, true);
+    }
+
+    fn ranks_in(&self, round: Round) -> u32 {
+        self.left_open.get(&round).copied().unwrap_or(self.scenario.job_config.size)
     }
 
     pub fn shape(&mut self, round: Round) -> Rc<Shape> {
@@ -357,8 +376,10 @@ impl Judge {
     fn justify(&mut self, round: Round, outcome: &Outcome, topology: &Topology) -> Result<()> {
         self.closers.extend(Some((round, self.closers_of(round))).filter(|(_, ranks)| !ranks.is_empty()));
         let calls = self.calls.remove(&round).unwrap_or_default();
+        let ranks = self.ranks_in(round);
         let all = |wanted: &dyn Fn(&Submission) -> bool| {
-            let lacking = topology.ranks().find(|rank| calls.get(rank).is_none_or(|(_, call)| !wanted(call)));
+            let lacking =
+                (0..ranks).map(Rank).find(|rank| calls.get(rank).is_none_or(|(_, call)| !wanted(call)));
             lacking.map_or(Ok(()), |rank| bail!("promise 5: rank {rank} made no such call"))
         };
         let is_disowned = calls.values().any(|(pid, _)| self.outcasts.has_heard_fail(round, *pid));

@@ -241,24 +241,24 @@ fn checked_bytes<T>(saved: &Checkpoint, items: &Range<u64>) -> Result<u64> {
 }
 
 /// The records that a call has asked for, in order, each with the bytes that it wants. Dropping this withdraws them.
-struct Asked<'a> {
+pub(super) struct Asked<'a> {
     requests: &'a RequestQueue,
     began: Instant,
-    records: VecDeque<(Ticket, Round, Range<usize>)>,
+    pub records: VecDeque<(Ticket, Round, Range<usize>)>,
 }
 
 impl Asked<'_> {
-    fn new(requests: &RequestQueue) -> Result<Asked<'_>> {
+    pub fn new(requests: &RequestQueue) -> Result<Asked<'_>> {
         InCallback::check().map(|()| Asked { requests, began: Instant::now(), records: VecDeque::new() })
     }
 
-    fn ask(&mut self, id: BlockId, number: u64, bytes: Range<usize>) -> Result<()> {
+    pub fn ask(&mut self, id: BlockId, number: u64, bytes: Range<usize>) -> Result<()> {
         let ticket = self.requests.begin(None, |ticket| Request::Restore(ticket, id, number))?;
         self.records.push_back((ticket, id.round, bytes));
         Ok(())
     }
 
-    fn take(&mut self) -> Result<(Bytes, Range<usize>)> {
+    pub fn take(&mut self) -> Result<(Bytes, Range<usize>)> {
         let (ticket, round, bytes) = self.records.pop_front().expect("it has been asked for");
         let time_left =
             self.requests.default_deadline.map(|whole| whole.saturating_sub(self.began.elapsed()));

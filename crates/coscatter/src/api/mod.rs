@@ -16,5 +16,6 @@ mod padded;
 pub(crate) mod pattern;
 pub(crate) mod pending;
 pub(crate) mod read;
+mod redistribute;
 pub(crate) mod scattered;
 pub(crate) mod world;

@@ -41,8 +41,8 @@ impl<T: Element> Scattered<T> {
     /// passes), [`Error::NoMemory`], or [`Error::Usage`] for a cell that the array does not have
     /// and for a round that was not [stored](crate::Options::stored).
     pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
-        let count = self.layout().count(I::as_cells(cells));
-        let len = count.saturating_mul(self.layout().components() as usize);
+        let count = self.read_layout().count(I::as_cells(cells));
+        let len = count.saturating_mul(self.read_layout().components() as usize);
         let mut values =
             bytemuck::try_zeroed_vec(len).map_err(|()| self.no_memory(len.saturating_mul(size_of::<T>())))?;
         self.read_into(cells, &mut values).map(|()| values)
@@ -70,7 +70,7 @@ impl<T: Element> Scattered<T> {
         (cells, began): (Cells, Instant),
         out: &mut [T],
     ) -> Result<()> {
-        let layout = self.layout();
+        let layout = self.read_layout();
         self.check_room()?;
         let (count, width) = (layout.checked_count(cells).map_err(|it| self.unfit(it))?, layout.components());
         if out.len() != count * width as usize {
@@ -140,12 +140,16 @@ impl<T: Element> Scattered<T> {
 
     /// The deadline has passed before the read's turn. The others wait for a rank that does not answer, if there is one.
     fn not_begun(&self, cells: Cells) -> Error {
-        let (layout, first) = (self.layout(), &mut [0]);
+        let (layout, first) = (self.read_layout(), &mut [0]);
         let is_sound = layout.count(cells) > 0 && layout.number(cells, self.first_index(), 0, first).is_ok();
         let owner = layout.owner(first[0]).filter(|_| is_sound).map_or(self.rank, |owner| Rank(owner as u32));
         let absent =
             self.requests.status().ok().and_then(|it| it.unreachable.into_iter().chain(it.quiet).next());
         self.requests.error_for(self.round(), Answer::Unavailable(absent.unwrap_or(owner)))
+    }
+
+    fn read_layout(&self) -> &Layout {
+        self.stored_layout.as_deref().unwrap_or(self.layout())
     }
 
     fn check_room(&self) -> Result<()> {
@@ -168,9 +172,12 @@ impl<T: Element> Scattered<T> {
         (own, out): (&Lookup<T>, &mut [T]),
         batch: &mut Batch,
     ) -> Result<()> {
-        let (block, width) = (self.layout().block(self.rank.index()), self.layout().components() as usize);
+        let block = if self.stored_layout.is_none() { self.layout().block(self.rank.index()) } else { 0..0 };
+        let width = self.layout().components() as usize;
         let numbers = &mut [0; PIECE][..piece.len()];
-        self.layout().number(cells, self.first_index(), piece.start, numbers).map_err(|it| self.unfit(it))?;
+        self.read_layout()
+            .number(cells, self.first_index(), piece.start, numbers)
+            .map_err(|it| self.unfit(it))?;
         // Whose a cell is can be a coin toss, so there is no branch: this rank's are listed from the front, and others from the back.
         let (order, mut front, mut back) = (&mut [0_u16; PIECE][..piece.len()], 0, piece.len());
         for (nth, &cell) in numbers.iter().enumerate() {
@@ -187,7 +194,7 @@ impl<T: Element> Scattered<T> {
             return Err(self.no_memory(bytes));
         }
         batch
-            .add(self.layout(), (piece.start, numbers), others)
+            .add(self.read_layout(), (piece.start, numbers), others)
             .map_err(|_| self.no_memory(2 * size_of::<u64>() * (batch.len() + others.len())))?;
         for component in 0..width {
             let place =
@@ -206,7 +213,7 @@ impl<T: Element> Scattered<T> {
             other => return Err(self.requests.error_for(self.round(), other)),
         };
         let batch = &mut *batch.buffers;
-        let (width, mut tags) = (self.layout().components() as usize, &batch.tags[..]);
+        let (width, mut tags) = (self.read_layout().components() as usize, &batch.tags[..]);
         let mut runs = Vec::from_iter(batch.runs.iter().map(Vec::as_slice));
         for (start, count) in batch.pieces.drain(..) {
             let out = &mut out[start * width..];

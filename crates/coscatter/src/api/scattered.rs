@@ -55,6 +55,8 @@ pub struct Scattered<T> {
     pub(crate) rank: Rank,
     pub(crate) record: Record,
     layout: Layout,
+    /// That of the stored blocks, if it is another. Reads go by this one.
+    pub(crate) stored_layout: Option<Arc<Layout>>,
     pub(crate) block: Arc<Block>,
     first_index: u64,
     stats: Arc<Stats>,
@@ -79,7 +81,27 @@ impl<T: Element> Scattered<T> {
             (range.start, range.end) = (range.start.wrapping_add(first), range.end.wrapping_add(first));
         }
         let (first_index, stats) = (first, stats.into());
-        Ok(Scattered { requests, rank, record, layout, block, first_index, stats, element: PhantomData })
+        Ok(Scattered {
+            requests,
+            rank,
+            record,
+            layout,
+            stored_layout: None,
+            block,
+            first_index,
+            stats,
+            element: PhantomData,
+        })
+    }
+
+    /// The same result, whose block was made from those of the layout `stored`.
+    pub(crate) fn stored_as(self, stored: Layout) -> Self {
+        // Indices wrap around as the caller's layout says, which they do only in a grid.
+        let boxes = (0..stored.ranks()).map(|rank| stored.box_of(rank));
+        let as_grid = (self.layout.is_grid() && !stored.is_grid())
+            .then(|| Layout::grid(stored.shape(), boxes, stored.order()));
+        let stored = as_grid.and_then(Result::ok).unwrap_or(stored).periodic(self.layout.periods());
+        Scattered { stored_layout: Some(stored.into()), ..self }
     }
 
     /// The same result, which counts from `first_index` if its round has recorded none.

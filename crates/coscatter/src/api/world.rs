@@ -16,6 +16,7 @@ use coscatter_base::{CheckpointRecord, JobConfig, Layout, Op, Rank, Roster, Roun
 use coscatter_core::CheckpointIndex;
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -43,6 +44,9 @@ pub struct World {
     pub(crate) doubted_claims: Mutex<Option<DoubtedClaims>>,
     /// That of the checkpoint which was last asked for.
     pub(crate) last_index: Mutex<Option<(Arc<CheckpointRecord>, Arc<CheckpointIndex>)>>,
+    may_resize: bool,
+    /// By their digests: the layouts of kept rounds that had other ranks.
+    pub(crate) stored_layouts: Mutex<BTreeMap<u64, Layout>>,
 }
 
 /// Joining, and who is in the job.
@@ -108,6 +112,8 @@ impl World {
             first_roster,
             doubted_claims: Mutex::default(),
             last_index: Mutex::default(),
+            may_resize: config.resize,
+            stored_layouts: Mutex::default(),
         };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
             tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);
@@ -344,6 +350,9 @@ impl World {
 
     /// The result of a kept round, or of one that the last checkpoint names. `T` and `layout` must be the round's own.
     ///
+    /// With [`Config::resize`], and for a round that had another number of ranks, any layout of the same shape will do.
+    /// This rank's block is then fetched from the old ones.
+    ///
     /// It counts cells from the first index that this rank gave to that round.
     ///
     /// # Errors
@@ -371,11 +380,12 @@ impl World {
     pub fn open_items<T: Element>(&self, round: Round, layout: &Layout, item: Item) -> Result<Scattered<T>> {
         spare::make_room();
         let (requests, layout) = (&self.engine.requests, &item.flat_layout(layout));
-        let fits = |digest| {
+        let fits_as = |layout: &Layout, digest| {
             digest == Spec::complex_digest(layout.digest())
                 || digest == Spec::unmarked_digest(layout.digest())
                 || (digest == layout.digest() && !matches!(item, Item::Complex(_)))
         };
+        let fits = |digest| fits_as(layout, digest);
         let refuse = |why: &str| Err(Error::Usage(format!("cannot open round {round}: {why}")));
         if round > requests.commit_state()?.decided() {
             return refuse("this rank knows no outcome of it yet; wait for its outcome first");
@@ -385,11 +395,40 @@ impl World {
             Answer::Committed { record, .. } if record.spec.ty != T::TYPE => {
                 refuse(&format!("it holds {:?}, not {:?}", record.spec.ty, T::TYPE))
             }
-            Answer::Committed { record, .. } if !fits(record.spec.layout) => {
-                let (cells, components) = (record.spec.cells, record.spec.components);
-                refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
+            Answer::Committed { record, .. } if fits(record.spec.layout) && self.rank.0 < record.ranks => {
+                if layout.ranks() != self.size() || self.may_resize {
+                    self.note_stored_layout(record, layout);
+                }
+                Scattered::new(requests, self.rank, layout, answer)
             }
-            Answer::Committed { .. } => Scattered::new(requests, self.rank, layout, answer),
+            &Answer::Committed { record, .. } => {
+                let (cells, components) = (record.spec.cells, record.spec.components);
+                let another =
+                    format!("it has another layout, of {cells} cells with {components} component(s)");
+                if fits(record.spec.layout) {
+                    self.note_stored_layout(&record, layout);
+                } else if (record.ranks == self.job_config.size && !self.may_resize)
+                    || (layout.cells(), layout.components(), layout.ranks())
+                        != (cells, components, self.size())
+                {
+                    return refuse(&another);
+                }
+                match self.stored_layout(&record)? {
+                    None => refuse(
+                        "an earlier release has stored it without its boxes; open it with its old layout first",
+                    ),
+                    Some(stored)
+                        if stored.shape() != layout.shape() || !fits_as(&stored, record.spec.layout) =>
+                    {
+                        refuse(&format!("{another}, in the shape {:?}", stored.shape()))
+                    }
+                    Some(stored) => {
+                        let block = Some(self.redistributed(&record, &stored, layout)?.into());
+                        let answer = Answer::Committed { record, block, stats: Box::default() };
+                        Ok(Scattered::new(requests, self.rank, layout, answer)?.stored_as(stored))
+                    }
+                }
+            }
             Answer::Gathered(..) => {
                 refuse("it was a gather, an unstored scatter, a checkpoint or a close, and keeps no result")
             }

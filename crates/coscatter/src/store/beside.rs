@@ -6,6 +6,7 @@ use super::folder::Folder;
 use super::foreign::is_foreign;
 use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
+use super::location::location_of;
 use super::names::{self, JOB};
 use super::{lock, path, state};
 use coscatter_base::{OtherStore, Rank};
@@ -15,11 +16,21 @@ use std::path::{Path, PathBuf};
 /// In a folder that thousands of ranks share, each looks at only a few. The ranks of a machine are consecutive, and
 /// look at different ones.
 const MOST_LOOKED_AT: usize = 16;
+/// The ranks of a machine may each have a disk of their own. So up to this many folders, a full search is not shared among them.
+const MOST_UNSHARED: usize = 64;
 
 /// Some stores beside `folder` that hold blocks. It writes nothing.
 ///
 /// Only a store that `has_history` does without one whose disk hangs. Another might start from nothing beside it.
 pub(super) fn look(folder: &Folder, has_history: bool) -> Option<Vec<OtherStore>> {
+    let (me, others) = folders_beside(folder)?;
+    let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
+    let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
+    Some(chosen.filter_map(|other| look_at(folder, other, has_history, true)).collect())
+}
+
+/// The rank whose folder this is, and the folders of all ranks that are there, its own among them.
+fn folders_beside(folder: &Folder) -> Option<(u32, Vec<(u32, PathBuf)>)> {
     let rank_of = |store: &Path| {
         let name = store.file_name()?.to_str()?;
         name.strip_prefix("rank-")?.parse().ok().filter(|rank: &u32| name == format!("rank-{rank}"))
@@ -29,16 +40,29 @@ pub(super) fn look(folder: &Folder, has_history: bool) -> Option<Vec<OtherStore>
     let paths = std::fs::read_dir(root).ok()?.flatten().map(|entry| entry.path());
     let mut others = Vec::from_iter(paths.filter_map(|path| Some((rank_of(&path)?, path))));
     others.sort_unstable();
-    let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
-    let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
-    let (is_temporary, device) = (folder.is_temporary(), device_of(own));
-    let look_at = |(rank, path): &(u32, PathBuf)| {
-        let (rank, store) = (Rank(*rank), path.clone());
-        let read = move || read(rank, &store, is_temporary);
-        let is_apart = device.is_none() || device_of(path) != device;
-        if has_history && is_apart { glance(path, read)? } else { read() }
-    };
-    Some(chosen.filter_map(look_at).collect())
+    Some((me, others))
+}
+
+/// See [`DiskRequest::FindStores`](coscatter_base::DiskRequest::FindStores). It writes nothing.
+pub(super) fn find(folder: &Folder, (part, parts): (u32, u32)) -> Vec<OtherStore> {
+    let Some((me, others)) = folders_beside(folder) else { return Vec::new() };
+    let is_mine =
+        |(rank, _): &&(u32, PathBuf)| *rank != me && (others.len() <= MOST_UNSHARED || rank % parts == part);
+    let found = others.iter().filter(is_mine).filter_map(|other| look_at(folder, other, true, false));
+    found.filter(|store| store.saved.is_some()).collect()
+}
+
+fn look_at(
+    own: &Folder,
+    (rank, path): &(u32, PathBuf),
+    may_give_up: bool,
+    needs_block: bool,
+) -> Option<OtherStore> {
+    let (rank, store, is_temporary, device) =
+        (Rank(*rank), path.clone(), own.is_temporary(), device_of(own.path()));
+    let read = move || read(rank, &store, is_temporary, needs_block);
+    let is_apart = device.is_none() || device_of(path) != device;
+    if may_give_up && is_apart { glance(path, read)? } else { read() }
 }
 
 /// None for a link. This asks no server.
@@ -50,19 +74,25 @@ fn device_of(store: &Path) -> Option<(u32, u32)> {
         .then_some((about.stx_dev_major, about.stx_dev_minor))
 }
 
-fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
+fn read(rank: Rank, store: &Path, is_temporary: bool, needs_block: bool) -> Option<OtherStore> {
     let directory = path::open(store, false).ok()?;
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
-    let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
+    let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block));
+    let block = block.and_then(|it| Some(it.file_name().to_str().ok()?.to_owned()));
+    if needs_block && block.is_none() {
+        return None;
+    }
     let record = JobRecord::read(open_in(&directory, JOB, OFlags::RDONLY)).unwrap_or_default();
     // Its last process was killed between the close and the removal.
     if is_temporary && record.as_ref().is_some_and(|it| it.end == End::Discarded) {
         return None;
     }
     let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
-    let unreadable = OtherStore { rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path };
+    let location = location_of(&directory).unwrap_or_default();
+    let unreadable =
+        OtherStore { location, rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path };
     let states = state_names(&directory).unwrap_or_default().into_iter().map(|name| name.to_string());
-    let mut names = states.chain([block.file_name().to_str().ok()?.to_owned()]);
+    let mut names = states.chain(block.clone());
     if names.any(|name| open_in(&directory, &name, OFlags::RDONLY).is_ok_and(is_foreign)) {
         return Some(unreadable);
     }
@@ -70,7 +100,7 @@ fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     match state::peek(&directory) {
         Some((id, saved)) => Some(OtherStore { id, is_locked, saved: Some(saved), ..unreadable }),
         // Its own rank has it, or a close has just removed it.
-        None if is_locked || statat(&directory, block.file_name(), AtFlags::empty()).is_err() => None,
+        None if is_locked || statat(&directory, block?, AtFlags::empty()).is_err() => None,
         None => Some(unreadable),
     }
 }

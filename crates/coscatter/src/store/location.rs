@@ -14,7 +14,7 @@ use std::{fs, io};
 
 /// That of `folder`. Its `state` learns whether whoever `saved` it may still run in spite of the lock.
 pub(super) fn locate(folder: &Folder, state: &mut StateFile, saved: Option<&[u8]>) -> io::Result<Location> {
-    let here = location_of(folder)?;
+    let here = location_of(folder.directory())?;
     saved.and_then(last_location).inspect(|last| follow(state, &here, last));
     Ok(here)
 }
@@ -25,11 +25,11 @@ fn follow(state: &mut StateFile, here: &Location, last: &Location) {
     state.is_uncontended = has_ended && !state.is_newly_taken;
 }
 
-fn location_of(folder: &Folder) -> io::Result<Location> {
-    let about = folder.directory().metadata()?;
+pub(super) fn location_of(directory: &fs::File) -> io::Result<Location> {
+    let about = directory.metadata()?;
     let born = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id");
-    let path = fs::read_link(format!("/proc/self/fd/{}", folder.directory().as_raw_fd())).unwrap_or_default();
+    let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).unwrap_or_default();
     Ok(Location {
         machine: checksum(rustix::system::uname().nodename().to_bytes()),
         boot: boot.ok().and_then(|id| u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()),

@@ -5,6 +5,7 @@
 //! core's first write, which comes after every rank has joined the recovery, and so after every store has accepted the job.
 //! What cannot be read is never given up, since the error may pass.
 
+mod annex;
 mod backlog;
 mod beside;
 mod block;
@@ -30,7 +31,9 @@ mod state;
 mod tests;
 mod upgrade;
 
+pub(crate) use annex::await_release;
 pub use export::Export;
+pub(crate) use export::{confirmed, layout_in};
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
 pub use restore::{Restored, restore_stores};
@@ -38,7 +41,7 @@ pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
 use bytes::Bytes;
-use coscatter_base::{BlockId, DiskReply, DiskRequest, Location, OtherStore};
+use coscatter_base::{BlockId, DiskReply, DiskRequest, Location, OtherStore, Rank, SHORT_BATCH_BYTES};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, SUPERSEDED, Standing};
 use job::{Claim, End};
@@ -70,6 +73,8 @@ pub(crate) struct Store {
     is_prepared: bool,
     /// What shows that another process has the store, so that this one must write nothing more.
     ousted_by: Option<&'static str>,
+    /// Other ranks' stores that this one holds, by their folders.
+    annexed: Vec<(Rank, Store)>,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -104,6 +109,7 @@ impl Store {
                 claim,
                 is_prepared: false,
                 ousted_by: None,
+                annexed: Vec::new(),
                 files,
                 state,
                 quarantine,
@@ -209,8 +215,11 @@ impl Store {
                 request,
                 DiskRequest::Load(..)
                     | DiskRequest::LoadOne(..)
+                    | DiskRequest::LoadFew(..)
                     | DiskRequest::CheckBlocks
                     | DiskRequest::LookBeside
+                    | DiskRequest::FindStores(..)
+                    | DiskRequest::Annex(_)
             );
             let writes_state =
                 matches!(request, DiskRequest::Save(_)) || (!only_reads && self.state.is_blank);
@@ -228,6 +237,16 @@ impl Store {
                     stores.iter_mut().for_each(|store| _ = beside::list_blocks(store));
                     reply(DiskReply::Beside(stores));
                 }
+                DiskRequest::FindStores(part, parts) => {
+                    reply(DiskReply::Found(beside::find(&self.folder, (part, parts))))
+                }
+                DiskRequest::Annex(ranks) => reply(DiskReply::Annexed(self.annex(&ranks))),
+                DiskRequest::SaveAnnexed(states) => {
+                    self.folder.keep_for_restart();
+                    let prepared = prepared.map_err(|error| self.explain(&error));
+                    reply(DiskReply::Saved(prepared.and_then(|()| self.save_annexed(&states))));
+                }
+                DiskRequest::ClearAnnexed => self.clear_annexed(),
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);
@@ -252,6 +271,7 @@ impl Store {
                 }
                 DiskRequest::Load(id, first) => reply(self.load(id, first, self.files.batch_bytes)),
                 DiskRequest::LoadOne(id, number) => reply(self.load(id, number, 1)),
+                DiskRequest::LoadFew(id, first) => reply(self.load(id, first, SHORT_BATCH_BYTES)),
             }
         }
         self.confirm(&mut sealed, reply);

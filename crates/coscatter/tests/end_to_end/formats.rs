@@ -111,6 +111,10 @@ fn round<T: Value>(world: &World, round: u64, op: Op, writes: u64, value: impl F
 
 /// Dense and sparse rounds of several types. True if they were in the stores.
 fn run_the_job(root: &Path) -> bool {
+    run_the_job_with(on(root))
+}
+
+fn run_the_job_with(adjust: impl Fn(&mut Config)) -> bool {
     let body = |world: &World| {
         round(world, 1, Sum, 500, |at| 1.0 / (at as f64 + 0.3));
         round(world, 2, Max, 9, |at| at as f32 - 2.5);
@@ -118,7 +122,7 @@ fn run_the_job(root: &Path) -> bool {
         round(world, 4, Or, 30, |at| 1_u32 << at);
         world.restarted()
     };
-    job_with(SHAPE, on(root), body)[0]
+    job_with(SHAPE, adjust, body)[0]
 }
 
 /// The name of the present format's fixture, from the versions in the headers of new stores.
@@ -131,6 +135,11 @@ fn present(stores: &Contents) -> String {
     format!("state-{}-block-{}-job-{}", version("state"), version("block-"), version("job"))
 }
 
+/// Of the checkpoint that fixtures have from format 6 on.
+fn item(at: u32) -> [u32; 3] {
+    [at, at * at, 7]
+}
+
 fn new_stores() -> Contents {
     let root = tempdir().unwrap();
     assert!(!run_the_job(root.path()));
@@ -141,7 +150,13 @@ fn new_stores() -> Contents {
 #[ignore = "not a test: `cargo xtask store-fixture` runs it"]
 fn write_the_fixture() {
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        let stores = new_stores();
+        let root = tempdir().unwrap();
+        run_the_job(root.path());
+        job_with(SHAPE, on(root.path()), |world| {
+            let own = [0..100, 100..300][world.rank()].clone();
+            world.checkpoint(9, &[Round(3), Round(1)], &Vec::from_iter(own.map(item))).unwrap();
+        });
+        let stores = contents(root.path());
         let fixture = fixtures().join(present(&stores));
         assert!(
             !fixture.exists(),
@@ -159,6 +174,12 @@ fn stores_of_the_present_format_resume_with_their_values() {
     let root = copy_of(&contents(&fixture));
     restore_stores(&[&root], "copy").unwrap();
     assert!(run_the_job(root.path()));
+    job_with(SHAPE, on(root.path()), |world| {
+        let saved = world.last_checkpoint().unwrap().unwrap();
+        let rounds = Vec::from_iter(saved.rounds().iter().map(|it| it.round.0));
+        assert_eq!((saved.tag(), rounds, saved.items_of(1)), (9, vec![3, 1], 100..300));
+        assert_eq!(world.restore::<[u32; 3]>(&saved, 0..300).unwrap(), Vec::from_iter((0..300).map(item)));
+    });
 }
 
 #[test]
@@ -203,8 +224,8 @@ fn stores_of_an_unknown_format_are_refused_with_every_byte_untouched() {
 
 #[test]
 fn a_job_does_not_start_from_nothing_beside_its_stores_of_another_format() {
-    let released = RELEASED.map(|it| (contents(&fixtures().join(it)), "has results of this job"));
-    let unknown = unknown_formats().map(|it| (it, "Another version of coscatter"));
+    let released = RELEASED.map(|it| (contents(&fixtures().join(it)), None));
+    let unknown = unknown_formats().map(|it| (it, Some("Another version of coscatter")));
     for (stores, complaint) in released.into_iter().chain(unknown) {
         // Each rank has the disk that the other had.
         let disks = ["rank-1", "rank-0"].map(|store| {
@@ -215,6 +236,11 @@ fn a_job_does_not_start_from_nothing_beside_its_stores_of_another_format() {
         let swapped = |config: &mut Config| {
             on(disks[config.rank].path())(config);
             config.join_timeout = Duration::from_secs(20);
+        };
+        let Some(complaint) = complaint else {
+            disks.iter().for_each(|disk| put_in_place(disk.path()));
+            assert!(run_the_job_with(swapped));
+            continue;
         };
         let errors = each(configs(SHAPE, swapped), |config| World::join(config).err().unwrap().to_string());
         assert!(errors.iter().any(|error| error.contains(complaint)), "{errors:?}");

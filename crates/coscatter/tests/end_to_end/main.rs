@@ -31,6 +31,7 @@ mod own_writes;
 mod patterns;
 mod peaks;
 mod repairs;
+mod resizes;
 mod restarts;
 mod resuming;
 mod rounds;

@@ -20,29 +20,38 @@ fn start_on(job: &mut Job, machines: &[&str]) {
 }
 
 #[test]
-fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resumes_in_the_old_order() {
-    // It would start from nothing, call blocks lost, or find too few voters.
-    for (order, passed_over, mended) in [
-        (["spare", "a", "b", "c"], 1..4, ["a", "b", "c", "spare"]),
-        (["a", "b", "d", "spare"], 2..3, ["a", "b", "spare", "d"]),
-        (["a", "c", "d", "spare"], 1..3, ["a", "spare", "c", "d"]),
+fn a_job_whose_machines_have_changed_places_resumes_and_again_in_the_old_order() {
+    // On its ranks' own stores it would start from nothing, call blocks lost, or find too few voters.
+    for orders in [
+        [["spare", "a", "b", "c"], ["a", "b", "c", "spare"]],
+        [["a", "b", "d", "spare"], ["a", "b", "spare", "d"]],
+        [["a", "c", "d", "spare"], ["a", "spare", "c", "d"]],
     ] {
         let mut job = Job::new(&[2, 2, 2, 2], &[]);
         start_on(&mut job, &["a", "b", "c", "d"]);
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         let round = job.commit(1);
-
-        start_on(&mut job, &order);
-        for rank in passed_over.map(|place| 2 * place) {
-            let Got::Other(error) = job.got(rank) else { panic!("{order:?}: rank {rank} has joined") };
-            let names_one =
-                |text: &str| text.contains("has results of this job in") && text.contains("/rank-");
-            wait_until(|| names_one(&error) || names_one(&job.log(rank)));
+        for order in orders {
+            start_on(&mut job, &order);
+            assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+            job.check_kept(round, 1);
         }
-        start_on(&mut job, &mended);
-        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
-        job.check_kept(round, 1);
     }
+}
+
+#[test]
+fn half_of_a_job_in_another_place_stops_and_names_its_stores_and_resumes_in_its_own() {
+    let mut job = Job::new(&[2, 2], &[]);
+    start_on(&mut job, &["a", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    let round = job.commit(1);
+
+    start_on(&mut job, &["b", "spare"]);
+    let Got::Other(error) = job.got(0) else { panic!("it has joined") };
+    assert!(error.contains("has results of this job in") && error.contains("/rank-"), "{error}");
+    start_on(&mut job, &["spare", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
 }
 
 /// Starts all ranks of three machines, and gives those that are `astray` an empty folder somewhere else.
@@ -83,16 +92,12 @@ fn a_whole_restart_goes_on_with_an_empty_folder_though_the_old_one_lies_beside_a
 }
 
 #[test]
-fn a_whole_restart_stops_before_any_rank_joins_if_a_block_is_only_in_folders_that_it_passes_over() {
+fn a_whole_restart_finds_a_block_that_is_only_in_folders_that_no_rank_has() {
     let (mut job, round) = ended_on_three();
     // Rank 3 has the copy of rank 1's block.
     start_astray(&mut job, &[1, 3]);
-    wait_until(|| job.has_answered(0) || job.has_answered(2));
-    let got = job.got(if job.has_answered(0) { 0 } else { 2 });
-    assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
-    for rank in [1, 3, 4, 5].into_iter().filter(|&rank| job.has_answered(rank)) {
-        assert!(matches!(job.got(rank), Got::Other(_)), "rank {rank} has joined");
-    }
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
     start_astray(&mut job, &[]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.check_kept(round, 1);
@@ -110,7 +115,8 @@ fn a_whole_restart_does_not_pass_over_the_only_good_copy_of_a_block() {
     let blocks = older.iter().filter(|file| file.file_name().to_string_lossy().starts_with("block-"));
     blocks.for_each(|file| fs::remove_file(file.path()).unwrap());
     start_astray(&mut job, &[1]);
-    assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
     start_astray(&mut job, &[]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.check_kept(round, 1);
@@ -144,8 +150,8 @@ fn a_whole_restart_does_not_pass_over_the_only_store_that_has_a_commit_if_only_i
         }
         job.set(SAVES, tempfile::tempdir_in(job.folder.path()).unwrap().keep().display().to_string());
         start_astray(&mut job, &[0]);
-        let got = job.got(1);
-        assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        assert_eq!(job.ask(&job.all(), Order::Outcome(scatter.next())), Got::Done);
     }
 }
 
@@ -241,7 +247,7 @@ fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [
 }
 
 #[test]
-fn machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_program_of_its_own_on_each() {
+fn machines_that_change_places_resume_also_with_default_stores_or_with_a_program_of_its_own_on_each() {
     for has_default_stores in [true, false] {
         let of = |machine: &str, disk: String| match has_default_stores {
             true => [("TEMPORARY_COSCATTER_STORE", disk.clone()), ("COSCATTER_STORE", disk)],
@@ -252,7 +258,8 @@ fn machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_pr
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         let round = job.commit(1);
         start_with(&mut job, ["b", "a"], of);
-        assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(round, 1);
         start_with(&mut job, ["a", "b"], of);
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
         job.check_kept(round, 1);

@@ -36,11 +36,18 @@ fn on(root: &Path) -> impl Fn(&mut Config) {
 }
 
 fn layout(tag: u64) -> Layout {
+    layout_on(3, tag)
+}
+
+fn layout_on(ranks: usize, tag: u64) -> Layout {
     match tag {
-        2 => Layout::blocks(CELLS, 3),
-        3 => Layout::ranges([0..33, 33..133, 133..300]).unwrap(),
-        4 => Layout::even_grid([10, 30], [3, 1], Order::Fortran).unwrap().periodic([true]).with_components(2),
-        _ => Layout::blocks(CELLS, 3).with_components(2),
+        3 if ranks == 3 => Layout::ranges([0..33, 33..133, 133..300]).unwrap(),
+        2 | 3 => Layout::blocks(CELLS, ranks),
+        4 => Layout::even_grid([10, 30], [ranks, 1], Order::Fortran)
+            .unwrap()
+            .periodic([true])
+            .with_components(2),
+        _ => Layout::blocks(CELLS, ranks).with_components(2),
     }
 }
 
@@ -54,6 +61,7 @@ fn answer<T: Element + Debug>(result: Scattered<T>) -> String {
 
 /// Checks that this rank reads what the release read last, of the rounds that are `kept`.
 fn check_answers(world: &World, release: &str, kept: usize) {
+    let layout = |tag| layout_on(world.size(), tag);
     let read = |Commit { round, tag, .. }| match tag {
         2 => answer(world.open::<f32>(round, &layout(tag)).unwrap()),
         3 => answer(world.open::<i64>(round, &layout(tag)).unwrap()),
@@ -67,6 +75,24 @@ fn check_answers(world: &World, release: &str, kept: usize) {
 
 fn resume(root: &Path, release: &str) {
     job_with(SHAPE, on(root), |world| check_answers(world, release, 6));
+}
+
+fn resize(root: &Path, release: &str, shape: &[usize]) {
+    let on_root = on(root);
+    job_with(
+        shape,
+        |config| (on_root(config), config.resize = true).0,
+        |world| {
+            for Commit { round, tag, .. } in world.kept().into_iter().filter(|it| it.tag == 4).take(1) {
+                let error = world.open::<u32>(round, &layout_on(world.size(), tag)).unwrap_err();
+                assert!(error.to_string().contains("open it with its old layout first"), "{error}");
+                let unwrapped = layout(tag).periodic([false]);
+                assert!(matches!(world.open::<u32>(round, &unwrapped), Err(Error::Usage(_))));
+                world.open::<u32>(round, &layout(tag)).unwrap();
+            }
+            check_answers(world, release, 6);
+        },
+    );
 }
 
 fn assert_nothing_is_set_aside(root: &Path) {
@@ -211,6 +237,8 @@ fn child() {
     }
     if env::var_os("UPGRADE_RESTORE").is_some() {
         restore_stores(&[root], "copy").unwrap();
+    } else if env::var_os("UPGRADE_RESIZE").is_some() {
+        resize(&root, &release, &[1]);
     } else {
         resume(&root, &release);
     }
@@ -317,4 +345,36 @@ fn stores_of_a_release_resume_on_a_disk_with_no_room() {
         let output = run_child(&mut command, root.path(), release);
         assert!(output.status.success(), "{release}: {output:?}");
     }
+}
+
+#[test]
+fn the_job_of_each_release_resumes_on_fewer_ranks_and_on_more() {
+    each(RELEASED.into(), |release| {
+        for shapes in [[&[1, 1][..], &[2, 3]], [&[2, 2], &[1]]] {
+            let root = stores(release);
+            shapes.into_iter().for_each(|shape| resize(root.path(), release, shape));
+            assert_nothing_is_set_aside(root.path());
+        }
+    });
+}
+
+#[test]
+fn a_kill_at_any_sync_of_a_state_in_a_resize_loses_nothing() {
+    each(vec!["rank-0/state", "rank-1/state", "rank-2/state"], |victim| {
+        for syncs in 0.. {
+            let (root, mut command) = (stores(RELEASED[3]), Command::new(env::current_exe().unwrap()));
+            // This gives each store the state file that it keeps.
+            resume(root.path(), RELEASED[3]);
+            let state =
+                contents(root.path()).into_keys().filter(|it| it.to_str().unwrap().starts_with(victim)).max();
+            command.env("UPGRADE_VICTIM", state.unwrap()).env("UPGRADE_SYNCS", syncs.to_string());
+            let output = run_child(command.env("UPGRADE_RESIZE", "yes"), root.path(), RELEASED[3]);
+            resize(root.path(), RELEASED[3], &[1, 1]);
+            assert_nothing_is_set_aside(root.path());
+            if output.status.signal() != Some(libc::SIGKILL) {
+                assert!(output.status.success() && syncs > 3, "{victim}, {syncs} syncs: {output:?}");
+                break;
+            }
+        }
+    });
 }

@@ -29,7 +29,8 @@ fn learnt_under_seal(outcome: Outcome) -> Option<Outcome> {
     channels.set_roster(Time::ZERO, roster.clone());
     let mut mail = Mail { me, now: Time::ZERO, channels, own: VecDeque::new(), coordinator_messages: 0 };
     let (id, voters) = (EpochId(1), vec![(Rank(0), 0), (me, 0)]);
-    let epoch = Epoch { history: id, number: 1, id, size: 2, voters, ancestors: Vec::new() };
+    let epoch =
+        Epoch { history: id, number: 1, id, size: 2, voters, ancestors: Vec::new(), joint: Vec::new() };
     let epoch_config =
         EpochConfig { epoch, commit_state: CommitState::default(), extra_replicas: Vec::new() };
     let (mut coordinator, mut commit_state) =

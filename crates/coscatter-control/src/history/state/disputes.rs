@@ -20,6 +20,10 @@ impl RecoveryState {
         let is_on_most = |of: &Epoch| self.voters_of(of, |it| it.has(epoch)).len() > of.voters.len() / 2;
         let others =
             self.epochs().filter(|(it, _)| it.id != epoch.id && !(is_on_most(epoch) && is_on_most(it)));
+        // A resize that was cut short has told nobody anything, and the job has gone on from a majority that it needed.
+        let others = others.filter(|(it, _)| {
+            it.joint.is_empty() || it.history != epoch.history || it.number >= epoch.number
+        });
         let ours = &memory.tail.commit_state;
         let disputes = others.filter_map(|(other, Branch { memory: theirs, .. })| {
             let is_held = |&round: &Round| {

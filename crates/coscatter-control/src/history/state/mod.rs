@@ -5,9 +5,10 @@
 mod ancestry;
 mod disputes;
 mod origin;
+mod resize;
 mod voters;
 
-pub use super::epoch_config::{Ancestor, CommitId, Epoch, EpochConfig};
+pub use super::epoch_config::{Ancestor, CommitId, Epoch, EpochConfig, Quorum};
 pub use super::handover::Handover;
 use ancestry::{Account, Branch, Close};
 use coscatter_base::{
@@ -131,6 +132,9 @@ impl Memory {
         match self.age().cmp(&other.age()) {
             Ordering::Less => *self = other,
             Ordering::Equal => {
+                if other.epoch.as_ref().is_some_and(|begun| begun.joint.is_empty()) {
+                    self.epoch = other.epoch;
+                }
                 if other.tail.position > self.tail.position {
                     self.tail = other.tail;
                 }
@@ -161,6 +165,10 @@ pub struct RecoveryState {
     promised_logs: Vec<EpochId>,
     /// The epochs of the very processes on the roll, which each of these ranks serves or has promised.
     shared: Vec<EpochId>,
+    /// Some rank was started with `COSCATTER_RESIZE`.
+    may_resize: bool,
+    /// The stores that no rank has as its own, each with the number under which it is counted like one.
+    annexed: Vec<(Rank, u64)>,
 }
 
 impl RecoveryState {
@@ -275,6 +283,8 @@ impl RecoveryState {
             }
         }
         self.logs.extend(other.logs);
+        self.may_resize |= other.may_resize;
+        self.annexed.extend(other.annexed);
         self.promised_logs.extend(other.promised_logs);
         self.shared.retain(|epoch| other.shared.contains(epoch));
         self.extra_replicas.extend(other.extra_replicas);
@@ -352,10 +362,8 @@ impl RecoveryState {
             .then_some((closing, Stop::MayHaveClosed { round }))
     }
 
-    /// The epoch config of the next epoch, from the recovery state of *all* ranks once they are sealed. These are their member infos.
-    ///
-    /// `trusting` is the planted bug that takes every restarted voter for its former self.
-    pub fn adopt(
+    /// [`adopt`](Self::adopt) for voters that are in their places, or else lost.
+    fn adopt_in_place(
         &self,
         job_config: &JobConfig,
         member_infos: &[MemberInfo],

@@ -99,7 +99,15 @@ fn a_voter_that_has_stored_a_pending_config_of_the_running_epoch_is_not_lost_and
     });
     let epoch = |number| {
         let voters = vec![(Rank(0), 0), (Rank(1), 0)];
-        Epoch { history: EpochId(1), number, id: EpochId(number), size: 2, voters, ancestors: Vec::new() }
+        Epoch {
+            history: EpochId(1),
+            number,
+            id: EpochId(number),
+            size: 2,
+            voters,
+            ancestors: Vec::new(),
+            joint: Vec::new(),
+        }
     };
     let memory = |epoch| {
         Memory::of(&EpochConfig { epoch, commit_state: CommitState::default(), extra_replicas: Vec::new() })

@@ -118,6 +118,8 @@ pub(crate) struct Directory {
     /// This rank is the reason.
     pub has_withdrawn: bool,
     pub store: StoreKind,
+    pub may_resize: bool,
+    has_met_other_size: bool,
     pub vetting: Vetting,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
@@ -155,6 +157,8 @@ impl Directory {
             refusal: None,
             has_withdrawn: false,
             store: StoreKind::Either,
+            may_resize: false,
+            has_met_other_size: false,
             vetting: Vetting::default(),
             out: VecDeque::new(),
         }
@@ -391,7 +395,7 @@ impl Directory {
             }
             Announcement::Lacking(member_info) => self.post_all_claims(now, &member_info),
             Announcement::Waiting(ranks) if !joined => self.waiting_for = ranks,
-            Announcement::Refused(stop) if !joined => {
+            Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
             }
             Announcement::OtherJob(job) if !joined && job == self.job() => {
@@ -404,6 +408,16 @@ impl Directory {
             Announcement::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
+    }
+
+    /// Whether `stop` is only for processes of another size, which may be this job's last ones, and about to leave.
+    fn waits_out(&mut self, stop: &Stop) -> bool {
+        let waits =
+            self.may_resize && matches!(stop, Stop::Disagreement { its, .. } if its.starts_with("size "));
+        if waits && !std::mem::replace(&mut self.has_met_other_size, true) {
+            tracing::warn!("this rank waits for the processes of another size to leave: {stop}");
+        }
+        waits
     }
 
     fn is_rival(&self, claim: &Claim) -> bool {
@@ -424,6 +438,9 @@ impl Directory {
             member_info.job_config.difference(&self.member_info().job_config).or(store.difference(self.store))
         {
             let stop = Stop::Disagreement { rank: member_info.rank, its, jobs };
+            if !joined && self.waits_out(&stop) {
+                return;
+            }
             if !joined {
                 self.refuse_all(now, stop.clone());
             }

@@ -25,6 +25,7 @@ fn epoch(number: u64) -> Epoch {
         size: 2,
         voters: Vec::new(),
         ancestors: Vec::new(),
+        joint: Vec::new(),
     }
 }
 

@@ -94,9 +94,9 @@ impl Results {
         repair.decided(&mut means, checkpoint.as_ref());
     }
 
-    /// Gets one record for a caller.
+    /// Gets one record for a caller: of the checkpoint, or of a scatter that it opens with another layout.
     pub fn restore(&mut self, mail: &mut Mail, ticket: u64, id: BlockId, number: u64) {
-        match self.holders.as_ref().filter(|_| self.is_of_last_checkpoint(id)) {
+        match self.holders.as_ref().filter(|_| self.commit_state.keeps(id)) {
             Some(holders) => {
                 self.checkpoints.fetcher.want(mail, holders, (id, number, Asker::Restore(ticket)))
             }
@@ -119,11 +119,16 @@ impl Results {
 
     fn refuse_restore(&self, mail: &mut Mail, (from, id, number): Request) {
         let repair = &self.checkpoints.repair;
+        let is_past = self.commit_state.has_expired(id.round)
+            || self.commit_state.checkpoint().is_some_and(|last| last.round > id.round);
         let lack = if self.block_store.sealed.contains(&id) || repair.sealing == Some(id) {
             Lack::Busy
-        } else if self.holders.is_none() || repair.wanted(&self.block_store).any(|wanted| wanted == id) {
+        } else if self.holders.is_none()
+            || self.repair.wants(id)
+            || repair.wanted(&self.block_store).any(|wanted| wanted == id)
+        {
             Lack::Fetching
-        } else if self.commit_state.checkpoint().is_some_and(|last| last.round > id.round) {
+        } else if is_past && !self.commit_state.keeps(id) {
             Lack::Expired
         } else {
             Lack::Missing

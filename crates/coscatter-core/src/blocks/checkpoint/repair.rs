@@ -20,8 +20,9 @@ pub(super) struct Repair {
     window: u64,
     window_bytes: usize,
     checkpoint: Option<Arc<CheckpointRecord>>,
-    /// This rank and its primaries.
+    /// This rank and its primaries, and the job's size.
     owners: Vec<Rank>,
+    size: usize,
     pub lost: BTreeSet<BlockId>,
     fetch: Option<Fetch>,
     /// This outlasts an epoch, or the disk's answer to an old seal would pass for that to a new one.
@@ -84,8 +85,9 @@ impl Repair {
     /// An epoch begins. A fetch goes on where it was, if its block is still this rank's to hold.
     pub fn restart(&mut self, means: &mut Means, me: Rank, holders: &Holders) {
         self.owners = [me].into_iter().chain(holders.roster.topology().primaries(me)).collect();
+        self.size = holders.roster.topology().size();
         self.lost.clear();
-        if self.fetch.as_ref().is_some_and(|fetch| !self.owners.contains(&fetch.id.owner)) {
+        if self.fetch.as_ref().is_some_and(|fetch| !holders.must_hold(me, fetch.id.owner)) {
             self.abandon(means);
         }
     }
@@ -106,7 +108,12 @@ impl Repair {
 
     /// The blocks that this rank's disk lacks, and may yet get.
     pub fn wanted(&self, block_store: &BlockStore) -> impl Iterator<Item = BlockId> {
-        let due = self.checkpoint.iter().flat_map(|it| self.owners.iter().map(|&owner| it.block(owner)));
+        let due = self.checkpoint.iter().flat_map(|it| {
+            self.owners
+                .iter()
+                .flat_map(|rank| rank.stands_for(it.ranks, self.size))
+                .map(|owner| it.block(owner))
+        });
         due.filter(|id| !block_store.sealed.contains(id) && !self.lost.contains(id))
     }
 

@@ -70,8 +70,12 @@ impl Current {
         } else if call.rounds.len() > most {
             return Err(format!("a checkpoint can name {most} rounds, not {}", call.rounds.len()));
         }
+        let is_stored = |record: &Record| {
+            let mut owners = self.settings.rank.stands_for(record.ranks, self.roster.topology().size());
+            owners.all(|owner| parts.block_store.is_stored(record.block(owner)))
+        };
         let find = |&round: &Round| match parts.commit_state.readable().find(|record| record.round == round) {
-            Some(record) if parts.block_store.is_stored(record.block(self.settings.rank)) => Ok(*record),
+            Some(record) if is_stored(record) => Ok(*record),
             Some(_) => Err(format!("the checkpoint names round {round}, of which this rank's block is lost")),
             None => Err(format!(
                 "the checkpoint names round {round}, which is no stored scatter that is kept or in the last checkpoint"

@@ -9,6 +9,7 @@ mod forks;
 mod leftovers;
 mod moves;
 mod newcomers;
+mod resizes;
 mod vetoes;
 
 use super::*;

@@ -92,6 +92,10 @@ pub struct Config {
     pub record: Option<PathBuf>,
     /// `COSCATTER_RESTARTS`: how often this rank has been restarted. A join with a higher one means the last world again.
     pub restarts: u32,
+    /// `COSCATTER_RESIZE`: the job may resume from the stores of another number of ranks. Default: no.
+    // Off, since a wrong number of ranks is more often a mistake, and a program must expect to open results that it did
+    // not cut. It gains no speed. Turn it on to go on after a lost machine with no spare. See journal/resize-model.md.
+    pub resize: bool,
     pub(crate) planted: Option<Bug>,
     /// What `job` is unless the user sets it. There is none once `COSCATTER_JOB` is set, perhaps to the default.
     default_job: Option<String>,
@@ -141,6 +145,7 @@ impl Default for Config {
             log: LevelFilter::WARN,
             record: None,
             restarts: 0,
+            resize: false,
             planted: None,
             default_job: Some(job),
             held_port: None,
@@ -355,6 +360,7 @@ impl fmt::Debug for Config {
             .field("join_timeout", &self.join_timeout)
             .field("deadline", &self.deadline)
             .field("record", &self.record)
+            .field("resize", &self.resize)
             .finish_non_exhaustive()
     }
 }

@@ -41,6 +41,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
     ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
+    ("COSCATTER_RESIZE", |config, text| {
+        choice(text, &[("yes", true), ("no", false)]).map(|it| config.resize = it)
+    }),
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),
 ];

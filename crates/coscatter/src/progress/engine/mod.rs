@@ -68,7 +68,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     fork::count_forks();
     let key = config.key.clone().unwrap_or_else(Key::random);
     let is_stored = settings.job_config.durability == Durability::Stored;
-    let names_store = config.names_store();
+    let (names_store, may_resize) = (config.names_store(), config.resize);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (folder, opened, found, beside) = if is_stored {
         let Opened { folder, store, found, beside } =
@@ -118,6 +118,9 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             node.set_world(world, is_one_of_several);
             node.set_contacts(observer.contacts.clone());
             node.set_names_store(is_stored && names_store);
+            if may_resize {
+                node.allow_resize();
+            }
             node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;

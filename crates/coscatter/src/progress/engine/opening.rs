@@ -9,7 +9,7 @@ use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
 use crate::os::threads;
-use crate::store::{Found, Store};
+use crate::store::{Found, Store, await_release};
 use crate::transport::StandIn;
 use coscatter_base::{OtherStore, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
@@ -79,6 +79,10 @@ fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
 fn open_here(config: &Config, key: &Key, world: &str) -> Result<Box<Opened>> {
     loop {
         let folder = StoreFolder::choose(config, key, world).map_err(unchosen(config))?;
+        // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
+        if config.resize {
+            await_release(folder.place.path(), config.join_timeout / 2);
+        }
         let (mut store, found) = Store::open(folder.place.clone(), &config.job)?;
         if !folder.is_outdated().map_err(unchosen(config))? {
             folder.prepare_close();

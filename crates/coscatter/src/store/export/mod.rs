@@ -146,7 +146,7 @@ fn lacking(record: &Record, owners: &[Rank], more: &str) -> Error {
 }
 
 /// Labels before format 6 have only their blocks' lengths, which are all of a linear layout.
-fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
+pub(crate) fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
     if let Some(subarrays) = labels.iter().map(|it| it.subarray.as_ref()).collect::<Option<Vec<_>>>() {
         let first = subarrays.first()?;
         if first.shape.len() > 1 || !subarrays.is_sorted_by_key(|it| it.ranges.first().map(|it| it.start)) {
@@ -161,7 +161,7 @@ fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
 }
 
 /// The layout with these `boxes` that has the digest in `spec`, and whether that marks its values as complex.
-fn confirmed(boxes: &Layout, spec: &Spec) -> Option<(Layout, bool)> {
+pub(crate) fn confirmed(boxes: &Layout, spec: &Spec) -> Option<(Layout, bool)> {
     let boxes_of = || (0..boxes.ranks()).map(|rank| boxes.box_of(rank));
     let linear = Layout::ranges(boxes_of().flatten()).ok().filter(|_| boxes.dimensions() == 1);
     let grids = [Order::C, Order::Fortran]

@@ -89,7 +89,7 @@ pub(super) fn upgrade(old: Memory, upgrade_spec: impl Fn(Spec) -> Spec) -> state
         // No term was recorded, so these prove nothing about any commit that they lack.
         let ancestors =
             ancestors.into_iter().map(|(id, last_commit)| state::Ancestor { id, last_commit, term: 0 });
-        state::Epoch { history, number, id, size, voters, ancestors: ancestors.collect() }
+        state::Epoch { history, number, id, size, voters, ancestors: ancestors.collect(), joint: Vec::new() }
     });
     state::Memory {
         promised: old.promised,

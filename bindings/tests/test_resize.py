@@ -1,0 +1,65 @@
+"""A job resumes on another number of ranks: from each language, and under mpirun."""
+
+import os
+import random
+import re
+import subprocess
+import sys
+
+import pytest
+from tools import HANG_SECONDS, PROGRAMS, build, digests, launch, need, run
+
+
+@pytest.mark.parametrize(
+    "compiler, source", [("cc", "resized.c"), ("gfortran", "resized.f90"), (None, "resized.py")]
+)
+def test_a_program_finds_its_checkpoint_and_its_field_on_any_number_of_ranks(tmp_path, compiler, source):
+    program = [build(compiler, PROGRAMS / source)] if compiler else [sys.executable, PROGRAMS / source]
+    for step, ranks in enumerate([4, 2, 7, 1]):
+        output = launch(ranks, *program, options=["--resize", "--store", tmp_path])
+        assert output.count(f"after step {step}\n") == ranks
+
+
+def test_tidewater_goes_from_64_ranks_to_56_to_40_to_72_on_shuffled_hosts_and_loses_no_commit(
+    programs, tmp_path
+):
+    need("mpirun.openmpi", "cc")
+    storm = [programs / "tidewater", "--width=160", "--particles=50000", "--steps=40", "--checkpoint-every=1"]
+    [undisturbed] = digests(run(*storm))
+    run("cc", "-shared", "-fPIC", PROGRAMS / "dies_in_adoption.c", "-o", tmp_path / "dies.so")
+    dice, reached = random.Random(0), 0
+
+    def on(hosts, preload=""):
+        """Shuffles them. Each has eight ranks, and a folder that only they see."""
+        dice.shuffle(hosts)
+        script = f"""hosts=({" ".join(hosts)})
+            export COSCATTER_HOST=${{hosts[OMPI_COMM_WORLD_RANK / 8]}} LD_PRELOAD={preload}
+            export COSCATTER_STORE={tmp_path}/$COSCATTER_HOST COSCATTER_RESIZE=yes COSCATTER_BUDGET=24MiB
+            COSCATTER_TIMEOUT=60s COSCATTER_DEADLINE={HANG_SECONDS}s exec "$@" """
+        mpirun = ["mpirun.openmpi", "--mca", "odls_base_sigkill_timeout", "0", "-n", str(8 * len(hosts))]
+        return [*mpirun, "bash", "-c", script, "-", *map(os.fspath, storm)]
+
+    def resumed_after(output):
+        return int((re.findall(r"back at the checkpoint after step (\d+)", output) or [0])[0])
+
+    def kill_after_some_steps(command):
+        nonlocal reached
+        pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        with subprocess.Popen(command, text=True, **pipes) as job:
+            output = ""
+            while not re.search(r"step +\d+ of", output) and (line := job.stdout.readline()):
+                output += line
+            job.terminate()
+            output += job.stdout.read()
+        steps = re.findall(r"step +(\d+) of", output)
+        assert steps and resumed_after(output) >= reached, output
+        reached = int(steps[-1])
+
+    kill_after_some_steps(on(hosts := list("abcdefgh")))
+    kill_after_some_steps(on(hosts := hosts[1:]))
+    # Neighbours hold no copies of each other.
+    hosts = hosts[2:]
+    assert "dies in the adoption" in run(*on(hosts, tmp_path / "dies.so"), succeeds=False)
+    kill_after_some_steps(on(hosts))
+    output = run(*on(list("abcdefghi")))
+    assert resumed_after(output) >= reached and digests(output) == [undisturbed]

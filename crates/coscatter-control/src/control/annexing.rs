@@ -1,0 +1,194 @@
+//! One rank's part in annexing the job's stores that are no rank's own, after a resize or when machines have changed places.
+//!
+//! An annexed store is locked, reports its recovery state, and saves the promise and the epoch, like a rank's. Its
+//! blocks enter this rank's store with the promise, so no epoch depends on its staying annexed. When the epoch begins it is
+//! left with only its saved state, which shows any later start that the job has gone on.
+
+use super::{Control, Output, Saver, decode_state};
+use crate::history::inventory::{Candidate, EpochSummary};
+use crate::history::state::{Fence, Memory, RecoveryState};
+use crate::membership::members::SavedMembers;
+use crate::recovery::{Attempt, Step};
+use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop};
+use coscatter_channel::Mail;
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct Annexing {
+    held: Vec<Held>,
+    /// Requests to annex that the disk has yet to answer. Only the last one's answer counts.
+    unanswered: u32,
+}
+
+struct Held {
+    folder: Rank,
+    memory: Memory,
+    members: SavedMembers,
+    blocks: Vec<BlockId>,
+}
+
+impl Attempt {
+    /// From the recovery state of *all* ranks: whether stores that no rank has could matter.
+    pub(super) fn must_find_stores(&self, all: &RecoveryState) -> bool {
+        let member_infos = self.roster.member_infos();
+        let may_lack_some =
+            (all.may_resize() || all.last_epoch().is_some()) && !all.is_in_place(member_infos);
+        member_infos[0].job_config.durability == Durability::Stored
+            && !all.is_running()
+            && (self.inventory.has_strays || may_lack_some)
+    }
+
+    /// Names annexed stores by their folders, as the user knows them.
+    pub(super) fn with_folders(&self, mut stop: Stop) -> Stop {
+        let lists = match &mut stop {
+            Stop::Forked { ranks, .. } | Stop::Copied { ranks } => vec![ranks],
+            Stop::Mixed { ranks, others } | Stop::Disputed { logged: ranks, lacking: others, .. } => {
+                vec![ranks, others]
+            }
+            _ => Vec::new(),
+        };
+        let folder = |rank: Rank| {
+            let annexed =
+                rank.index().checked_sub(self.roster.topology().size()).and_then(|at| self.annexed.get(at));
+            annexed.map_or(rank, |it| it.folder)
+        };
+        for ranks in lists {
+            *ranks = Vec::from_iter(BTreeSet::from_iter(ranks.drain(..).map(folder)));
+        }
+        stop
+    }
+}
+
+impl Control {
+    /// Lets the job resume with another number of ranks.
+    pub fn allow_resize(&mut self) {
+        self.directory.may_resize = self.settings.job_config.durability == Durability::Stored;
+        self.out.retain(|it| !matches!(it, Output::Stopped(Stop::OtherSize { .. })));
+    }
+
+    /// Those of `stores` that are this job's, and that no rank has.
+    pub(super) fn strays<'a>(&self, mail: &Mail, stores: &'a [OtherStore]) -> Vec<&'a OtherStore> {
+        let members = self.attempt.iter().flat_map(|it| it.roster.member_infos());
+        let (names, taken) = (self.job_names(mail), BTreeSet::from_iter(members.map(|it| it.store)));
+        let is_stray =
+            |it: &&OtherStore| it.job.is_none_or(|job| names.contains(&job)) && !taken.contains(&it.id);
+        stores.iter().filter(is_stray).collect()
+    }
+
+    /// This rank's place among those of its host, and how many they are.
+    fn share(&self, mail: &Mail) -> (u32, u32) {
+        let Some(topology) = self.attempt.as_ref().map(|it| it.roster.topology()) else { return (0, 1) };
+        (topology.local_rank(mail.me) as u32, topology.members(topology.host(mail.me)).len() as u32)
+    }
+
+    pub(super) fn find_stores(&mut self, mail: &Mail) {
+        let (part, parts) = self.share(mail);
+        self.out.push_back(Output::Disk(DiskRequest::FindStores(part, parts)));
+    }
+
+    pub fn found_stores(&mut self, mail: &mut Mail, stores: &[OtherStore]) {
+        let ((part, parts), strays) = (self.share(mail), self.strays(mail, stores));
+        let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
+        for store in strays {
+            let Some(Ok((memory, members))) = store.saved.as_deref().map(decode_state) else { continue };
+            attempt.inventory.add_candidate(Candidate {
+                store: store.id,
+                folder: store.rank,
+                finder: mail.me,
+                is_finders_share: store.rank.0 % parts == part,
+                fence: members.origin(&memory, &store.location).fence,
+                promised: memory.promised,
+                epoch: memory.epoch.as_ref().map(EpochSummary::of),
+            });
+        }
+        self.done(mail, mail.me, Step::Find, None);
+    }
+
+    pub(super) fn annex(&mut self, folders: Vec<Rank>) {
+        self.annexing.held.clear();
+        self.annexing.unanswered += 1;
+        self.out.push_back(Output::Disk(DiskRequest::Annex(folders)));
+    }
+
+    /// A new attempt may deal the stores to other ranks.
+    pub(super) fn release_annexed(&mut self) {
+        if !self.annexing.held.is_empty() || self.annexing.unanswered > 0 {
+            self.annex(Vec::new());
+        }
+    }
+
+    /// The disk has annexed `stores`, whose blocks come with the memories in their labels. This rank's has the blocks `own`.
+    pub fn annexed(&mut self, mail: &mut Mail, stores: Vec<AnnexedStore>, own: &[BlockId]) {
+        self.annexing.unanswered = self.annexing.unanswered.saturating_sub(1);
+        let is_asked = |it: &&mut Attempt| it.step == Step::Annex && self.annexing.unanswered == 0;
+        let Some(attempt) = self.attempt.as_mut().filter(is_asked) else { return };
+        let (topology, mut all) = (attempt.roster.topology(), RecoveryState::default());
+        let mut reported = BTreeSet::from_iter(own.iter().map(|id| id.owner));
+        own.iter().for_each(|&id| attempt.inventory.add_block(id));
+        for AnnexedStore { rank: folder, id, location, saved, blocks } in stores {
+            let place = attempt
+                .annexed
+                .iter()
+                .position(|it| (it.store, it.folder, it.finder) == (id, folder, mail.me));
+            let Some((place, (saved, members))) = place.zip(decode_state(&saved).ok()) else { continue };
+            let labels = blocks.iter().filter_map(|(_, label)| Some(decode_state(label).ok()?.0));
+            let (memory, other_labels) = Memory::recall(Some(saved), labels.collect());
+            let (origin, blocks) =
+                (members.origin(&memory, &location), Vec::from_iter(blocks.iter().map(|it| it.0)));
+            blocks.iter().for_each(|&id| attempt.inventory.add_block(id));
+            let is_extra =
+                |&owner: &Rank| topology.holders(owner).all(|it| it != mail.me) && reported.insert(owner);
+            let extra_replicas = Vec::from_iter(blocks.iter().map(|id| id.owner).filter(is_extra));
+            let stand_in = Rank((topology.size() + place) as u32);
+            let state = RecoveryState::of(stand_in, memory.clone(), None, false, &[]).with_store(
+                &other_labels,
+                origin,
+                blocks.iter().map(|id| id.round).max(),
+            );
+            all.merge(state.annexed(stand_in, id).holding(mail.me, &extra_replicas));
+            let members = SavedMembers { location: Some(location), origin, ..members };
+            self.annexing.held.push(Held { folder, memory, members, blocks });
+        }
+        self.done(mail, mail.me, Step::Annex, Some(all));
+    }
+
+    /// This rank's store has saved its promise or the epoch. It comes first, since without a state no later start
+    /// would annex the blocks that it is about to get.
+    pub(super) fn save_annexed(&mut self, mail: &mut Mail, step: Step) {
+        if self.annexing.held.is_empty() {
+            return self.done(mail, mail.me, step, None);
+        }
+        let epoch_config = self.attempt.as_ref().and_then(|it| it.epoch_config.as_ref());
+        let states = self.annexing.held.iter_mut().map(|Held { folder, memory, members, .. }| {
+            (memory.promised, members.origin.timeline) = (self.memory.promised, self.origin.timeline);
+            if let Some(epoch_config) = epoch_config {
+                memory.install(epoch_config);
+                (members.claims, members.origin.fence) = (Vec::new(), Fence::Holds);
+            }
+            (*folder, members.encode_with(memory).into())
+        });
+        self.out.push_back(Output::Disk(DiskRequest::SaveAnnexed(states.collect())));
+        self.savers.push_back(Saver::Annexed(self.ballot, step));
+    }
+
+    /// A failure is not waited out, since it may mean that another start has taken the store.
+    pub(super) fn saved_annexed(&mut self, mail: &mut Mail, step: Step, result: Result<(), String>) {
+        if let Err(error) = result {
+            self.attempt = None;
+            return self.withdraw(mail.now, format!("it cannot take over another rank's store: {error}"));
+        }
+        let blocks = self.annexing.held.iter_mut().flat_map(|held| std::mem::take(&mut held.blocks));
+        self.out.push_back(Output::Acquired(blocks.collect()));
+        self.done(mail, mail.me, step, None);
+    }
+
+    /// An epoch has begun, so all stores have it. This rank joins once its own says so.
+    pub(super) fn leave_joint_quorum(&mut self, mail: &mut Mail) {
+        if self.memory.epoch.as_mut().is_some_and(|epoch| !std::mem::take(&mut epoch.joint).is_empty()) {
+            self.save(mail, Saver::EpochConfig);
+        }
+        if !std::mem::take(&mut self.annexing.held).is_empty() {
+            self.out.push_back(Output::Disk(DiskRequest::ClearAnnexed));
+        }
+    }
+}

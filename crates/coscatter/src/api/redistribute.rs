@@ -1,0 +1,151 @@
+//! Opens a result with another layout than its own, as after a resize. Nothing is rewritten.
+//!
+//! The labels of its blocks give the old layout, and the round's digest confirms that. The caller's thread then gets the
+//! stored records of each block that overlaps its box, and keeps the values that lie in it.
+
+use crate::api::checkpoint::Asked;
+use crate::api::world::World;
+use crate::error::{Error, Result};
+use crate::store::{confirmed, layout_in};
+use bytes::Bytes;
+use coscatter_base::codec::decode;
+use coscatter_base::{BlockId, Layout, Rank, Record, Spec};
+use coscatter_core::{AND_FOLLOWING, Label};
+use coscatter_data::combine::{Block, BlockError, Piece, Recycler, Run};
+use std::collections::VecDeque;
+use std::sync::PoisonError;
+
+/// How many labels are asked for at a time.
+const WINDOW: usize = 32;
+/// The values that go into the new block at a time.
+const RANGE_VALUES: u64 = 1 << 16;
+
+/// A touched value: its place in the new block, and its word.
+type Value = (u64, u64);
+
+impl World {
+    /// The layout of a kept round, unless it is a grid that an earlier release has stored, and no caller has given it.
+    pub(super) fn stored_layout(&self, record: &Record) -> Result<Option<Layout>> {
+        let known = self
+            .stored_layouts
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .get(&record.spec.layout)
+            .cloned();
+        if known.is_some() {
+            return Ok(known);
+        }
+        // Each rank begins with another owner.
+        let (first, mut asked, mut labels) =
+            (self.rank.0 % record.ranks.max(1), Asked::new(&self.engine.requests)?, Vec::new());
+        let mut blocks = (first..record.ranks).chain(0..first).map(|owner| record.block(Rank(owner)));
+        for _ in 0..record.ranks {
+            blocks.by_ref().take(WINDOW - asked.records.len()).try_for_each(|id| asked.ask(id, 0, 0..0))?;
+            labels.push(Label { memory: Bytes::new(), ..decode(&asked.take()?.0).map_err(internal)? });
+        }
+        labels.rotate_right(first as usize);
+        let layout =
+            layout_in(&labels, record.spec.components).and_then(|boxes| confirmed(&boxes, &record.spec));
+        Ok(layout.map(|(layout, _)| layout).inspect(|layout| self.note_stored_layout(record, layout)))
+    }
+
+    pub(super) fn note_stored_layout(&self, record: &Record, layout: &Layout) {
+        let Ok(commit_state) = self.engine.requests.commit_state() else { return };
+        let mut known = self.stored_layouts.lock().unwrap_or_else(PoisonError::into_inner);
+        known.retain(|digest, _| commit_state.readable().any(|it| it.spec.layout == *digest));
+        known.insert(record.spec.layout, layout.clone());
+    }
+
+    /// This rank's block in `layout`, of a round that was `stored` with another of the same shape.
+    pub(super) fn redistributed(&self, record: &Record, stored: &Layout, layout: &Layout) -> Result<Block> {
+        let own = layout.box_of(self.rank());
+        let overlaps = |&owner: &usize| {
+            stored
+                .box_of(owner)
+                .iter()
+                .zip(&own)
+                .all(|(its, own)| its.start.max(own.start) < its.end.min(own.end))
+        };
+        let mut owners = Vec::from_iter((0..stored.ranks()).filter(overlaps));
+        // An empty box needs only the first index, which follows a block's values.
+        owners.extend(owners.is_empty().then(|| self.rank() % stored.ranks()));
+        let (mut values, mut first_index) = (Vec::new(), None);
+        for owner in owners {
+            first_index = first_index.or(self.sift(record, (stored, owner), layout, &mut values)?);
+        }
+        values.sort_unstable_by_key(|(place, _)| *place);
+        let mut block =
+            block_of(&record.spec, layout.values_of(self.rank), &values).map_err(|error| match error {
+                BlockError::NoMemory(bytes) => Error::NoMemory { round: record.round, bytes: bytes as u64 },
+                BlockError::Malformed(_) => internal(error),
+            })?;
+        block.first_index = first_index;
+        Ok(block)
+    }
+
+    /// Adds the values of `owner`'s stored block that lie in this rank's box. Gives that block's first index.
+    fn sift(
+        &self,
+        record: &Record,
+        (stored, owner): (&Layout, usize),
+        layout: &Layout,
+        values: &mut Vec<Value>,
+    ) -> Result<Option<u64>> {
+        let (id, components) = (record.block(Rank(owner as u32)), u64::from(record.spec.components));
+        let (own, strides, start) =
+            (layout.box_of(self.rank()), layout.strides(self.rank()), stored.block(owner).start);
+        let place = |at: u64| {
+            let mut axes = own.iter().zip(&strides).zip(stored.point(start + at / components)?);
+            axes.try_fold(at % components, |place, ((range, stride), index)| {
+                range.contains(&index).then(|| place + (index - range.start) * stride)
+            })
+        };
+        let mut next = self.records_of(id)?;
+        let (mut whole, mut run) =
+            (Block::of(&record.spec, stored.values_of(id.owner), &Recycler::default()), Run::default());
+        while !whole.is_covered() {
+            let Piece { offset, width } =
+                Piece::decode(record.spec.ty, &next()?, &mut run).map_err(internal)?;
+            whole.skip(offset, width, &run).map_err(internal)?;
+            let bytes = (2 * size_of::<Value>() * (values.len() + run.slots.len())) as u64;
+            values
+                .try_reserve(run.slots.len())
+                .map_err(|_| Error::NoMemory { round: record.round, bytes })?;
+            let touched = run.slots.iter().zip(&run.words);
+            values
+                .extend(touched.filter_map(|(&slot, &word)| Some((place(offset + u64::from(slot))?, word))));
+        }
+        let last = next()?;
+        (!last.is_empty()).then(|| decode(&last)).transpose().map_err(internal)
+    }
+
+    /// Gives the next record of a stored block at each call, from the one after its label.
+    fn records_of(&self, id: BlockId) -> Result<impl FnMut() -> Result<Bytes>> {
+        let (mut asked, mut batch, mut next) = (Asked::new(&self.engine.requests)?, VecDeque::new(), 1);
+        Ok(move || {
+            if batch.is_empty() {
+                asked.ask(id, next + AND_FOLLOWING, 0..0)?;
+                batch = decode(&asked.take()?.0).map_err(internal)?;
+                next += batch.len() as u64;
+            }
+            batch.pop_front().ok_or_else(|| Error::Internal("a holder has sent an empty batch".into()))
+        })
+    }
+}
+
+/// A block of `len` values, of which the sorted `values` are touched.
+fn block_of(spec: &Spec, len: u64, values: &[Value]) -> Result<Block, BlockError> {
+    let (mut block, mut covered) = (Block::of(spec, len, &Recycler::default()), 0);
+    for range in values.chunk_by(|a, b| a.0 / RANGE_VALUES == b.0 / RANGE_VALUES) {
+        let start = range[0].0 / RANGE_VALUES * RANGE_VALUES;
+        let (slots, words) = range.iter().map(|&(place, word)| ((place - start) as u32, word)).unzip();
+        block.insert(covered, start - covered, &Run::default())?;
+        covered = len.min(start.saturating_add(RANGE_VALUES));
+        block.insert(start, covered - start, &Run { slots, words, ..Run::default() })?;
+    }
+    block.insert(covered, len - covered, &Run::default()).map(|()| block)
+}
+
+fn internal(error: impl std::error::Error) -> Error {
+    Error::Internal(error.to_string())
+}

@@ -1,0 +1,68 @@
+//! Holds other ranks' stores beside this one, while a job starts on other ranks than it had.
+//!
+//! Each is locked, fenced and saved to like a rank's own. Invariant: a block is removed from one only if it is durable here.
+
+use super::folder::Place;
+use super::job::JobRecord;
+use super::{Found, OVERTAKEN, Store, entries, lock, names, path};
+use bytes::Bytes;
+use coscatter_base::{AnnexedStore, Rank};
+use rustix::fs::OFlags;
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// Waits until no process has the store at `path`, but not beyond `patience`.
+pub(crate) fn await_release(path: &Path, patience: Duration) {
+    let began = Instant::now();
+    while path::open(path, false).is_ok_and(|it| lock::is_locked(&it)) && began.elapsed() < patience {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+impl Store {
+    pub(super) fn annex(&mut self, ranks: &[Rank]) -> Vec<AnnexedStore> {
+        self.annexed.drain(..).for_each(|(_, mut store)| store.stop());
+        ranks.iter().filter_map(|&rank| self.annex_one(rank)).collect()
+    }
+
+    fn annex_one(&mut self, rank: Rank) -> Option<AnnexedStore> {
+        let path = self.folder.path().with_file_name(format!("rank-{rank}"));
+        // The core has compared its name with those of all ranks, which may be different programs.
+        let record =
+            path::open(&path, false).and_then(|it| entries::open_in(&it, names::JOB, OFlags::RDONLY));
+        let record = JobRecord::read(record).unwrap_or_default();
+        let opened = Store::open(Place::Given(path), &record.as_ref().unwrap_or(&self.claim.record).name);
+        let (store, Found { id, location, saved, blocks, .. }) =
+            opened.inspect_err(|error| tracing::warn!("the job does without a store: {error}")).ok()?;
+        let annexed = AnnexedStore { rank, id, location, saved: saved?, blocks };
+        self.annexed.push((rank, store));
+        Some(annexed)
+    }
+
+    pub(super) fn save_annexed(&mut self, states: &[(Rank, Bytes)]) -> Result<(), String> {
+        self.annexed.retain(|(rank, _)| states.iter().any(|(its, _)| its == rank));
+        for (rank, state) in states {
+            let annexed = self.annexed.iter_mut().find(|(its, _)| its == rank);
+            let (_, other) = annexed.ok_or_else(|| format!("the store of rank {rank} is not held"))?;
+            other.save(state).map_err(|error| other.explain(&error))?;
+            let taken = self.files.take_from(&self.folder, (&other.files, &other.folder));
+            taken.map_err(|error| self.explain(&error))?;
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, state: &[u8]) -> io::Result<()> {
+        if self.state.is_overtaken(&self.folder) {
+            return Err(io::Error::other(OVERTAKEN));
+        }
+        self.prepare()?;
+        self.state.save(&mut self.folder, state)
+    }
+
+    pub(super) fn clear_annexed(&mut self) {
+        for (_, mut other) in self.annexed.drain(..) {
+            other.files.remove_all(&other.folder);
+        }
+    }
+}
