@@ -6,6 +6,7 @@
 
 mod accumulator;
 mod block;
+mod bucket_sort;
 mod element;
 mod encoding;
 mod fold;
@@ -24,6 +25,7 @@ mod writes;
 pub use accumulator::{Accumulator, NEW_SLOT_BYTES, slot_bytes};
 pub(crate) use block::REMEMBERED_ROUNDS;
 pub use block::{Block, BlockError, LocalCopy, Lookup, OpenRound, Recycler};
+pub(crate) use bucket_sort::{BucketSort, Write};
 pub use element::{Element, identity};
 pub use located::Located;
 pub use pairwise::{from_words, merge_words, to_words};

@@ -23,6 +23,8 @@ pub struct Run {
     pub extra_slots: Vec<u32>,
     /// The remainders of sums that do not fit one word. They are simply more writes.
     pub extra_words: Vec<u64>,
+    /// Where finished values lie, if they are too far apart for slots. Those then only count them.
+    pub places: Vec<u64>,
 }
 
 impl Run {
@@ -32,6 +34,17 @@ impl Run {
         self.words.clear();
         self.extra_slots.clear();
         self.extra_words.clear();
+        self.places.clear();
+    }
+
+    /// Where its first value from `place` on lies.
+    pub fn next_place(&self, place: u64) -> Option<u64> {
+        match &self.places[..] {
+            [] => {
+                self.slots.get(self.slots.partition_point(|&it| u64::from(it) < place)).map(|&it| it.into())
+            }
+            places => places.get(places.partition_point(|&it| it < place)).copied(),
+        }
     }
 
     /// The number of entries, extras included.
@@ -61,7 +74,13 @@ fn runs_match_the_wires_digest() {
             let slots: Vec<u32> = (0..count).map(|at| (at * gap + mix(at) % gap) as u32).collect();
             let extra_slots: Vec<u32> = slots.iter().copied().skip(1).step_by(7).collect();
             let extra_words = extra_slots.iter().map(|&slot| word(slot.into())).collect();
-            let run = Run { slots, words: (0..count).map(word).collect(), extra_slots, extra_words };
+            let run = Run {
+                slots,
+                words: (0..count).map(word).collect(),
+                extra_slots,
+                extra_words,
+                places: Vec::new(),
+            };
             run.encode(ty, &mut samples.bytes);
             run.encode_values(ty, &mut samples.bytes);
         }

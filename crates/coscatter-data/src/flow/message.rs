@@ -2,6 +2,7 @@
 
 use super::credit::Grant;
 use crate::combine::Entry;
+use crate::plan::Tiling;
 use bytemuck::{Pod, Zeroable};
 use bytes::{Buf, Bytes};
 use coscatter_base::codec::{append, decode_prefix};
@@ -92,6 +93,18 @@ impl Extent {
 pub(crate) struct Span {
     pub position: u64,
     pub extent: Extent,
+}
+
+impl Span {
+    /// The values that its entries stand for.
+    pub fn values(&self) -> usize {
+        self.extent.len as usize >> (self.position / Tiling::THIN)
+    }
+
+    /// Sorts by position, with a thin bucket behind the tile that names it.
+    pub fn order(&self) -> u64 {
+        self.position.rotate_left(1)
+    }
 }
 
 /// What a merger must know of a record of entries.

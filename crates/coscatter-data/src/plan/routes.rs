@@ -27,6 +27,11 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    /// See [`Tiling::THIN`].
+    pub fn is_thin(&self) -> bool {
+        self.position >= Tiling::THIN
+    }
+
     /// The size of its table of accumulators.
     pub fn slots(&self) -> usize {
         table_slots(self.width as u64) as usize
@@ -108,6 +113,9 @@ impl Routes {
     pub fn bucket(&self, position: u64) -> Option<Bucket> {
         let ((owner, offset), slots) = (self.tiling.place(position), self.tiling.slots() as u64);
         let values = Some(self.tiling.layout().values_of(owner)).filter(|&values| offset < values)?;
+        if position >= Tiling::THIN {
+            return Some(Bucket { position, width: 0, owner, offset, merger: owner });
+        }
         let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offset));
         let of_owner = |at: usize| self.moves.get(at).filter(|it| it.owner == owner);
         let (offsets, merger) = match of_owner(at) {
@@ -125,10 +133,10 @@ impl Routes {
 
     /// The buckets of the tile that begins at `position`, in order.
     pub fn buckets(&self, position: u64) -> impl Iterator<Item = Bucket> + '_ {
-        let end = position + self.tiling.slots() as u64;
+        let end = position.saturating_add(self.tiling.slots() as u64);
         std::iter::successors(self.bucket(position), move |last| {
             Some(last.position + last.width as u64)
-                .filter(|&next| next < end)
+                .filter(|&next| next < end && !last.is_thin())
                 .and_then(|next| self.bucket(next))
         })
     }
@@ -148,6 +156,12 @@ impl Routes {
     /// Whether others merge any of `owner`'s block.
     pub fn relieves(&self, owner: Rank) -> bool {
         self.moves_from(owner).next().is_some()
+    }
+
+    /// Whether they merge any of these offsets of it.
+    pub fn moves_any(&self, owner: Rank, offsets: Range<u64>) -> bool {
+        let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offsets.start));
+        self.moves.get(at).is_some_and(|it| it.owner == owner && it.offsets.start < offsets.end)
     }
 
     fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {

@@ -38,6 +38,11 @@ pub struct Tiling {
 }
 
 impl Tiling {
+    /// With the position of a block's first tile in a sweep, this names that block's *thin* bucket: the writes to its nearly empty tiles there.
+    ///
+    /// Each takes two entries, for its word and for its offset in the block. They go to the owner as they are.
+    pub const THIN: u64 = 1 << 63;
+
     /// Tiles of `2^shift` values, unless the layout has more positions than 63 bits can count.
     pub fn new(layout: &Layout, shift: u32) -> Option<Tiling> {
         let values = layout.largest_block().checked_mul(layout.components().into())?;
@@ -101,7 +106,7 @@ impl Tiling {
 
     /// The tile of a position.
     pub fn tile(&self, position: u64) -> Tile {
-        Tile(position >> self.shift)
+        Tile((position & !Tiling::THIN) >> self.shift)
     }
 
     /// The sweep of a position, or the number of sweeps if it is beyond them all.

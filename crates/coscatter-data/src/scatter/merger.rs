@@ -7,8 +7,8 @@
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::owner::Owner;
-use super::thin::{self, Thin, Write};
-use crate::combine::{Accumulator, Entry, Piece, Run};
+use super::thin::{self, Thin};
+use crate::combine::{Accumulator, Entry, Piece, Run, Write};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget::LISTED_SLOT_BYTES;
 use crate::flow::context::{Context, QUANTUM};
@@ -32,8 +32,9 @@ const _: () =
 /// A shorter list would soon be moved.
 const FIRST_LISTED_ENTRIES: usize = 64;
 
-/// Thin tiles are finished together while their slots, counted from the first, have 31 bits.
-const WIDEST_THIN_RANGE: u64 = 1 << 31;
+/// So many values of thin tiles make one piece. They are given by their places if those take under a bit for each value between.
+const THIN_PIECE_VALUES: usize = 4 << 10;
+const VALUES_A_PLACE: u64 = 128;
 
 /// A record from another host, which waits to be added.
 struct Delivery {
@@ -59,6 +60,13 @@ impl Entries<'_> {
         match self {
             Entries::Raw(entries) => entries.len(),
             Entries::Run(run) => run.entries(),
+        }
+    }
+
+    fn append_to(self, list: &mut Vec<Entry>) {
+        match self {
+            Entries::Raw(entries) => list.extend_from_slice(entries),
+            Entries::Run(run) => run.append_to(list),
         }
     }
 }
@@ -95,7 +103,7 @@ pub(super) struct Merger {
     open: BTreeMap<u64, Open>,
     thin: Thin,
     entries: Vec<Entry>,
-    slots: Vec<u32>,
+    writes: Vec<Write>,
     run: Run,
     decoded: Run,
     held_bytes: usize,
@@ -365,46 +373,60 @@ impl Merger {
     ) -> Result<usize, ExchangeError> {
         let tiling = &context.routes.tiling;
         let sweep = tiling.sweep(bucket.position);
-        tools.outbox.stats.entries_merged += entries.len() as u64;
+        tools.outbox.stats.entries_merged += entries.len() as u64 >> u32::from(bucket.is_thin());
         tools.outbox.balance.count_merged(sweep.into(), counted);
+        let (mut writes, operand) = (std::mem::take(&mut self.writes), context.spec.op.operand_entries());
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
         // Several sources write to a tile, so a part of a crowd promises a whole one.
-        if !is_own_tile
-            || 4 * entries.len() >= thin::crowd(tiling)
-            || self.open.contains_key(&bucket.position)
-        {
-            return self.add_to_open(context, tools, (bucket, counted), entries);
-        }
-        let mut listed = Vec::new();
-        let entries = match entries {
-            Entries::Raw(entries) => entries,
-            Entries::Run(run) => {
-                run.append_to(&mut listed);
-                &listed
+        let is_few = is_own_tile && 4 * entries.len() < thin::crowd(tiling);
+        let end = match (bucket.is_thin(), entries) {
+            (true, Entries::Raw(entries)) => {
+                writes.extend(entries.as_chunks().0.iter().map(|&[entry, at]| (at.word, entry.word)));
+                tiling.layout().values_of(bucket.owner).min(u64::from(sweep + 1) * tiling.sweep_values())
+            }
+            (true, Entries::Run(_)) => return Err(Malformed("a run for a thin bucket").into()),
+            (false, _) if is_few && !self.open.contains_key(&bucket.position) => {
+                self.entries.clear();
+                entries.append_to(&mut self.entries);
+                writes.extend(
+                    self.entries.iter().map(|&Entry { slot, word }| (bucket.offset + u64::from(slot), word)),
+                );
+                bucket.offset + bucket.width as u64
+            }
+            (false, _) => {
+                self.writes = writes;
+                return self.add_to_open(context, tools, (bucket, counted), entries);
             }
         };
-        let crowded = self.thin.add((tiling, context.spec.op), (bucket.position, sweep), entries);
+        // Shared memory is never trusted with an index.
+        writes.truncate(writes.len() / operand * operand);
+        for whole in writes.chunks_exact_mut(operand) {
+            let first = whole[0].0.clamp(bucket.offset, end - 1) & !(operand as u64 - 1);
+            whole.iter_mut().zip(first..).for_each(|(write, offset)| write.0 = offset);
+        }
+        let crowded = self.thin.add(context, sweep, &writes);
         self.open_tiles(context, tools, &crowded)?;
-        Ok(entries.len())
+        writes.clear();
+        self.writes = writes;
+        Ok(4 * entries.len())
     }
 
-    /// Moves writes of thin tiles, which are in order, to those tiles' buckets.
+    /// Moves writes of thin tiles to their buckets.
     fn open_tiles(
         &mut self,
         context: &Context,
         tools: &mut Tools,
-        writes: &[Write],
+        mut writes: &[Write],
     ) -> Result<(), ExchangeError> {
-        let mask = context.routes.tiling.slots() as u64 - 1;
-        for tile in writes.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
+        while let Some(&(offset, _)) = writes.first() {
+            let bucket = context.routes.bucket(context.routes.tiling.position(context.me(), offset));
+            let bucket = bucket.expect("thin writes lie in the block");
+            let inside =
+                writes.iter().take_while(|it| it.0.wrapping_sub(bucket.offset) < bucket.width as u64);
             let entries =
-                Vec::from_iter(tile.iter().map(|&(at, word)| Entry { slot: (at & mask) as u16, word }));
-            self.add_to_open(
-                context,
-                tools,
-                (context.bucket(tile[0].0 & !mask)?, 0),
-                Entries::Raw(&entries),
-            )?;
+                Vec::from_iter(inside.map(|&(at, word)| Entry { slot: (at - bucket.offset) as u16, word }));
+            self.add_to_open(context, tools, (bucket, 0), Entries::Raw(&entries))?;
+            writes = &writes[entries.len()..];
         }
         Ok(())
     }
@@ -428,8 +450,7 @@ impl Merger {
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
         match (open.lists(entries.len())?, entries) {
-            (true, Entries::Raw(entries)) => open.listed.extend_from_slice(entries),
-            (true, Entries::Run(run)) => run.append_to(&mut open.listed),
+            (true, _) => entries.append_to(&mut open.listed),
             (false, Entries::Raw(entries)) => open.table(context, tools.accumulators)?.add(entries)?,
             (false, Entries::Run(run)) => open.table(context, tools.accumulators)?.add_run(run)?,
         }
@@ -443,37 +464,38 @@ impl Merger {
         Ok(effort)
     }
 
-    /// Finishes the thin tiles that follow `position` closely, up to position `end`, in one table with a slot for each cell written.
+    /// Finishes some thin tiles from `offset` on and before `end`, in one table with a slot for each cell written.
     fn finish_thin(
         &mut self,
         context: &Context,
         tools: &mut Tools,
-        position: u64,
+        offset: u64,
         end: u64,
     ) -> Result<usize, ExchangeError> {
-        let tiling = &context.routes.tiling;
-        let first = context.bucket(position & !(tiling.slots() as u64 - 1))?;
-        let end_offset =
-            tools.owner.end_of_range(first.owner, first.offset).min(first.offset + WIDEST_THIN_RANGE);
-        let writes = self.thin.take(end.min(tiling.position(first.owner, end_offset)));
+        let (owner, slots) = (context.me(), context.routes.tiling.slots());
+        let writes =
+            self.thin.take(end.min(tools.owner.end_of_range(owner, offset)), slots.min(THIN_PIECE_VALUES));
+        let (operand, mut places) =
+            (context.spec.op.operand_entries() as u64, vec![0; writes.len().min(slots)]);
+        let (mut last, mut first_slot) = (offset, 0);
         self.entries.clear();
-        self.slots.clear();
-        let (operand, width) = (thin::operand(context.spec.op), context.spec.op.operand_entries() as u32);
-        for same in writes.chunk_by(|a, b| operand(a) == operand(b)) {
-            let (start, slot) = (operand(&same[0]), self.slots.len() as u64);
-            self.entries
-                .extend(same.iter().map(|&(at, word)| Entry { slot: (slot + at - start) as u16, word }));
-            let offset = (tiling.place(start).1 - first.offset) as u32;
-            self.slots.extend(offset..offset + width);
-        }
-        let mut table = tools.accumulators.take(context, tiling.slots(), Use::Merging)?;
+        self.entries.extend(writes.iter().map(|&(at, word)| {
+            let start = at & !(operand - 1);
+            first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
+            places[(first_slot + at - start) as usize] = at - offset;
+            Entry { slot: (first_slot + at - start) as u16, word }
+        }));
+        places.truncate((first_slot + operand) as usize);
+        let mut table = tools.accumulators.take(context, slots, Use::Merging)?;
         table.add(&self.entries)?;
         table.finish(&mut self.run);
         tools.accumulators.put(context, table, Use::Merging, false);
-        std::mem::swap(&mut self.run.slots, &mut self.slots);
-        let width = self.run.slots.last().map_or(0, |&last| (last + 1).next_multiple_of(1 << tiling.shift()));
-        let piece =
-            (Receipt { owner: first.owner, counted: 0 }, Piece { offset: first.offset, width: width.into() });
+        let width = last + operand - offset;
+        match places.len() as u64 <= 8 + width / VALUES_A_PLACE {
+            true => self.run.places = places,
+            false => self.run.slots.iter_mut().zip(places).for_each(|(slot, place)| *slot = place as u32),
+        }
+        let piece = (Receipt { owner, counted: 0 }, Piece { offset, width });
         tools.owner.deliver_run(context, tools.outbox, piece, &self.run)?;
         Ok(16 * self.entries.len())
     }
@@ -483,13 +505,18 @@ impl Merger {
         self.has_finished_any = true;
         let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
         let next = self.open.values().next().map(|open| open.bucket).filter(|next| next.position < end);
-        match (self.thin.first(context.spec.op, end).first(), next) {
-            (Some(&(position, _)), None) => return self.finish_thin(context, tools, position, end),
-            (Some(&(position, _)), Some(next)) if position < next.position => {
-                return self.finish_thin(context, tools, position, next.position);
+        let end = u64::from(self.oldest + 1) * context.routes.tiling.sweep_values();
+        // Another block's bucket needs no turn among this one's.
+        match (
+            self.thin.first(context, end).first().filter(|_| next.is_none_or(|it| it.owner == context.me())),
+            next,
+        ) {
+            (Some(&(offset, _)), None) => return self.finish_thin(context, tools, offset, end),
+            (Some(&(offset, _)), Some(next)) if offset < next.offset => {
+                return self.finish_thin(context, tools, offset, next.offset);
             }
             (Some(_), Some(next)) => {
-                let writes = self.thin.take(next.position + next.width as u64).to_vec();
+                let writes = self.thin.take(next.offset + next.width as u64, usize::MAX).to_vec();
                 self.open_tiles(context, tools, &writes)?;
             }
             (None, _) => {}

@@ -196,6 +196,8 @@ impl Owner {
             self.part.clear();
             self.part.slots.extend(run.slots[done..until].iter().map(|slot| slot - start as u32));
             self.part.words.extend_from_slice(&run.words[done..until]);
+            // A run with places fits one piece.
+            self.part.places.extend_from_slice(&run.places);
             let counted = if end == whole.width && owner != context.me() { counted } else { 0 };
             let receipt = Receipt { owner, counted };
             let piece = Piece { offset: whole.offset + start, width: end - start };

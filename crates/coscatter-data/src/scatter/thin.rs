@@ -5,28 +5,27 @@
 //!
 //! Invariant: a leaf has whole tiles of one sweep. After a split, none of those is crowded.
 
-use crate::combine::Entry;
+use crate::combine::{BucketSort, Write};
+use crate::flow::context::Context;
 use crate::plan::Tiling;
-use coscatter_base::Op;
 use std::collections::BTreeMap;
 
 /// Sorting so many entries takes about as long as opening and finishing a bucket.
 const CROWDED_ENTRIES: usize = 32;
 /// In small tiles fewer are a crowd, so that the lists stay under a byte a slot.
 const SLOTS_A_THIN_ENTRY: usize = 512;
-const LEAF_CROWDS: usize = 16;
-
-/// A position and a word.
-pub(super) type Write = (u64, u64);
+/// A leaf is sorted in the second-level cache.
+const MOST_LEAF_WRITES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct Thin {
-    /// By the first position that each may hold.
+    /// By the first offset that each may hold.
     leaves: BTreeMap<u64, Vec<Write>>,
     /// The leaf that is being finished, in order, and how much of it has been taken.
     sorted: Vec<Write>,
     taken: usize,
     leaf_bytes: usize,
+    sort: BucketSort,
 }
 
 /// A tile with so many entries is not thin.
@@ -34,63 +33,62 @@ pub(super) fn crowd(tiling: &Tiling) -> usize {
     CROWDED_ENTRIES.min(tiling.slots() / SLOTS_A_THIN_ENTRY)
 }
 
-/// Gives the position at which a write's operand begins. A stable sort by it leaves each payload behind its value.
-pub(super) fn operand(op: Op) -> impl Fn(&Write) -> u64 {
-    let mask = !(op.operand_entries() as u64 - 1);
-    move |&(position, _)| position & mask
-}
-
 impl Thin {
-    /// Adds less than a crowd to the tile at `position`. Gives back, in order, the writes of tiles that turn out crowded.
-    pub fn add(
-        &mut self,
-        (tiling, op): (&Tiling, Op),
-        (position, sweep): (u64, u32),
-        entries: &[Entry],
-    ) -> Vec<Write> {
-        let (start, most) = (tiling.positions(&(sweep..sweep)).start, LEAF_CROWDS * crowd(tiling));
-        let leaf = match self.leaves.range_mut(..=position).next_back() {
-            Some((&first, leaf)) if first >= start => leaf,
-            _ => self.leaves.entry(start).or_default(),
-        };
-        let (before, mask) = (leaf.capacity(), tiling.slots() as u64 - 1);
-        leaf.extend(entries.iter().map(|&Entry { slot, word }| (position | u64::from(slot) & mask, word)));
-        self.leaf_bytes += (leaf.capacity() - before) * size_of::<Write>();
-        let mut crowded = Vec::new();
-        if leaf.len() + crowd(tiling) > most {
-            leaf.sort_by_key(operand(op));
-            let mut kept = Vec::with_capacity(most);
-            for tile in leaf.chunk_by(|a, b| tiling.tile(a.0) == tiling.tile(b.0)) {
-                if tile.len() < crowd(tiling) { &mut kept } else { &mut crowded }.extend_from_slice(tile);
+    /// Adds whole operands, by their offsets in one sweep. Gives back the writes of tiles that turn out crowded, tile by tile.
+    pub fn add(&mut self, context: &Context, sweep: u32, mut writes: &[Write]) -> Vec<Write> {
+        let (tiling, mut crowded) = (&context.routes.tiling, Vec::new());
+        // Until a leaf splits, nobody knows whether it holds only repeats.
+        let room =
+            context.real_room_bytes().min(tiling.sweep_values() as usize * tiling.sweeps() as usize / 4);
+        let most =
+            (room / tiling.sweeps() as usize / size_of::<Write>()).clamp(4 * crowd(tiling), MOST_LEAF_WRITES);
+        self.leaves.entry(u64::from(sweep) * tiling.sweep_values()).or_default();
+        while let Some(&(offset, _)) = writes.first() {
+            let end = self.leaves.range(offset + 1..).next().map_or(u64::MAX, |(&next, _)| next);
+            let (&start, leaf) = self.leaves.range_mut(..=offset).next_back().expect("its sweep has one");
+            let (before, count) =
+                (leaf.capacity(), writes.iter().take_while(|it| (start..end).contains(&it.0)).count());
+            leaf.extend_from_slice(&writes[..count]);
+            writes = &writes[count..];
+            let mut upper = Vec::new();
+            if leaf.len() >= most {
+                let (shift, sorted) = (tiling.shift(), self.sort.sort(leaf, tiling.shift()));
+                leaf.clear();
+                for tile in sorted.chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
+                    let kept = if leaf.len() < most / 2 { &mut *leaf } else { &mut upper };
+                    if tile.len() < crowd(tiling) { kept } else { &mut crowded }.extend_from_slice(tile);
+                }
+                leaf.shrink_to(most);
             }
-            let middle = kept.get(most / 2).map(|&(position, _)| position & !mask);
-            let lower = middle.map_or(kept.len(), |middle| kept.partition_point(|it| it.0 < middle));
-            leaf.clear();
-            leaf.extend(kept.drain(..lower));
-            if let Some(middle) = middle {
-                self.leaf_bytes += kept.capacity() * size_of::<Write>();
-                self.leaves.insert(middle, kept);
+            self.leaf_bytes += (leaf.capacity() + upper.capacity()) * size_of::<Write>();
+            self.leaf_bytes -= before * size_of::<Write>();
+            if let Some(&(first, _)) = upper.first() {
+                self.leaves.insert(first >> tiling.shift() << tiling.shift(), upper);
             }
         }
         crowded
     }
 
     /// The first writes, in order, if there are any before the sweep that begins at `end`. No more may be added before that.
-    pub fn first(&mut self, op: Op, end: u64) -> &[Write] {
+    pub fn first(&mut self, context: &Context, end: u64) -> &[Write] {
         while self.taken == self.sorted.len()
             && let Some(leaf) = self.leaves.first_entry().filter(|leaf| *leaf.key() < end)
         {
-            (self.sorted, self.taken) = (leaf.remove(), 0);
-            self.leaf_bytes -= self.sorted.capacity() * size_of::<Write>();
-            self.sorted.sort_by_key(operand(op));
+            let leaf = leaf.remove();
+            std::mem::swap(
+                &mut self.sorted,
+                self.sort.sort(&leaf, context.spec.op.operand_entries().ilog2()),
+            );
+            (self.leaf_bytes, self.taken) = (self.leaf_bytes - leaf.capacity() * size_of::<Write>(), 0);
         }
         &self.sorted[self.taken..]
     }
 
-    /// Takes those of the [`first`](Self::first) writes that lie before position `end`.
-    pub fn take(&mut self, end: u64) -> &[Write] {
+    /// Takes those of the [`first`](Self::first) writes that lie before offset `end`, for at most `most` values. That is an even number.
+    pub fn take(&mut self, end: u64, most: usize) -> &[Write] {
         let rest = &self.sorted[self.taken..];
-        let count = rest.partition_point(|&(position, _)| position < end);
+        let end = rest.get(most).map_or(end, |next| end.min(next.0.max(rest[0].0 + 2) & !1));
+        let count = rest.partition_point(|&(offset, _)| offset < end);
         self.taken += count;
         &rest[..count]
     }

@@ -9,6 +9,8 @@ use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::plan::Bucket;
+use coscatter_base::Rank;
+use std::collections::BTreeMap;
 
 /// Combining costs about as much as moving an entry does, so it must leave under a third.
 pub(super) const LEAST_REPEATS: usize = 3;
@@ -159,6 +161,34 @@ impl Cutter {
             spans = &spans[taken..];
         }
     }
+}
+
+/// Appends a thin bucket's span with its merger. Its writes to ranges that the plan has moved go to their buckets instead.
+pub(super) fn cut_thin(context: &Context, pool: &mut Pool, span: Span, out: &mut Vec<(Span, Rank)>) {
+    let (routes, (owner, first)) = (&context.routes, context.routes.tiling.place(span.position));
+    if !routes.moves_any(owner, first..first + routes.tiling.sweep_values()) {
+        return out.push((span, owner));
+    }
+    let last = routes.tiling.layout().values_of(owner).min(first + routes.tiling.sweep_values()) - 1;
+    let mut parts = BTreeMap::<_, Vec<Entry>>::new();
+    for operand in pool.entries(span.extent).chunks_exact(2 * context.spec.op.operand_entries()) {
+        // Shared memory is never trusted with an index, not even our own.
+        let offset = { operand[1].word }.clamp(first, last);
+        match routes.bucket(routes.tiling.position(owner, offset)).filter(|bucket| bucket.merger != owner) {
+            Some(bucket) => {
+                let values = operand.iter().step_by(2).zip(offset - bucket.offset..);
+                let entries = values.map(|(entry, slot)| Entry { slot: slot as u16, ..*entry });
+                parts.entry((bucket.position, bucket.merger)).or_default().extend(entries)
+            }
+            None => parts.entry((span.position, owner)).or_default().extend(operand),
+        }
+    }
+    let (mut rewriter, mut spans) = (Rewriter::new(std::slice::from_ref(&span)), Vec::new());
+    for ((position, merger), entries) in parts {
+        rewriter.write(pool, position, &entries, &mut spans);
+        out.extend(spans.drain(..).map(|span| (span, merger)));
+    }
+    rewriter.release(pool);
 }
 
 /// Writes over the entries of some spans, from the front.

@@ -379,6 +379,13 @@ impl Source {
             if buckets.is_empty() {
                 return Err(Malformed("a staged entry lies in no block").into());
             }
+            if buckets[0].is_thin() {
+                spans
+                    .iter()
+                    .for_each(|&span| buckets::cut_thin(context, &mut self.pool, span, &mut lot.routed));
+                effort += entries / 8;
+                continue;
+            }
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
             if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
@@ -405,8 +412,8 @@ impl Source {
         let thin = if is_everything { gateway::thin_ways(context, &lot.routed) } else { BTreeMap::new() };
         for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
             let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
-            let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
-            outbox.stats.entries_combined += entries;
+            let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum::<u64>();
+            outbox.stats.entries_combined += same.iter().map(|(span, _)| span.values() as u64).sum::<u64>();
             outbox.balance.count_sent(merger, sweep.into(), entries);
             if !context.is_near(merger) {
                 tally.add(Step::Sweep(sweep), merger, entries);

@@ -14,7 +14,7 @@ use super::checksum::Checksum;
 use super::input::{Batch, Observer, Onlookers};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
-use super::refiner::Refiner;
+use super::refiner::{self, Refiner};
 use super::sieve::Sieve;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
@@ -30,9 +30,10 @@ const MOST_POOLS: usize = 6;
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
 pub(super) const SPAN_BYTES: usize = 200;
-/// The buffers of more coarse partitions would leave the cache, and those of emptier ones would cost more than their writes.
+/// The buffers of more coarse partitions would leave the cache.
 const MOST_COARSE_PARTITIONS: usize = 2048;
-const LEAST_COARSE_VALUES: usize = 256;
+/// One with fewer values would cost more than they do, and one with more would not be sorted in the cache.
+const COARSE_VALUES: [usize; 2] = [256, 4096];
 /// The pages of an input of up to so many values are still in the cache when they are read.
 const CACHED_VALUES: usize = 256 << 10;
 
@@ -107,7 +108,9 @@ impl Passes {
                 if values > MOST_POOLS * capacity / 2 && !is_on_demand { MOST_POOLS as u32 } else { 1 };
             widest = sweeps.div_ceil(passes).min(partitions as u32);
             sweep_partitions =
-                (partitions.min(values / LEAST_COARSE_VALUES) as u64 / u64::from(widest)).max(1);
+                (partitions.min(values / (most_spans / 4).clamp(COARSE_VALUES[0], COARSE_VALUES[1])) as u64
+                    / u64::from(widest))
+                .max(1);
             (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
         }
         let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
@@ -177,7 +180,7 @@ impl Passes {
         let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.written > self.capacity;
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
-            let staged = self.give_up(context, pool);
+            let staged = self.give_up((context, link_is_fast), pool);
             return Ok((staged.is_some(), staged));
         }
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
@@ -225,7 +228,10 @@ impl Passes {
             (pass.is_emptying, overflows || has_read || has_moved_on || before.1 != pass.held);
         pass.is_stalled = !self.batch.is_empty();
         self.pass = Some(pass);
-        Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
+        Ok((
+            worked || is_emptying,
+            is_emptying.then(|| self.give_up((context, link_is_fast), pool)).flatten(),
+        ))
     }
 
     /// Goes on to the next chunk of writes that are made on demand. False if that is still being made.
@@ -314,18 +320,22 @@ impl Passes {
     }
 
     /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
-    fn give_up(&mut self, context: &Context, pool: &mut Pool) -> Option<Staged> {
+    fn give_up(&mut self, (context, link_is_fast): (&Context, bool), pool: &mut Pool) -> Option<Staged> {
         let (tiling, pass) = (&context.routes.tiling, self.pass.as_mut()?);
         let spans = match self.radix.is_coarse() {
             false => self.radix.take(pool, tiling.positions(&pass.window).start),
             true if pool.lent_extents() > self.most_spans => return None,
-            true => match self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans) {
+            true => match self.refiner.take(
+                (tiling, refiner::crowd(context, link_is_fast)),
+                (&mut self.radix, pool),
+                self.most_spans,
+            ) {
                 Some(spans) => spans,
                 None => return Some(Staged { spans: Vec::new(), until: self.until }),
             },
         };
         // A changed input can make a streaming pass find more than there is, before its checksum shows that.
-        self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
+        self.left = self.left.saturating_sub(spans.iter().map(Span::values).sum());
         let next = self.radix.first_filled().map(|(positions, _)| tiling.sweep(positions.start));
         pass.is_emptying = next.is_some();
         if pass.has_ended {

@@ -1,34 +1,46 @@
 //! The second level of the radix partition: sorts coarse partitions by tile, in their own pages, as they are handed over.
 //!
-//! A thin write has a span to itself, which takes far more memory than its entry. So they leave in lots of bounded length.
+//! A span takes far more time and memory than an entry. So a scatter's writes to nearly empty tiles are only sorted by owner, into
+//! [thin buckets](Tiling::THIN). A plan may still give each a span of its own, so they leave in lots of bounded length.
 
 use super::buckets::Rewriter;
 use super::pool::Pool;
 use super::radix::Radix;
-use crate::combine::Entry;
-use crate::flow::context::QUANTUM;
+use crate::combine::{BucketSort, Entry, Write};
+use crate::flow::context::{Context, QUANTUM};
 use crate::flow::message::Span;
 use crate::plan::Tiling;
-use std::ops::Range;
+use coscatter_base::Rank;
+
+/// A tile with so many writes gets spans of its own: on a slow link, where that saves bytes, and on a fast one, where it saves time.
+pub(super) fn crowd(context: &Context, link_is_fast: bool) -> u8 {
+    match (context.is_gather, link_is_fast || context.topology().hosts() == 1) {
+        (true, _) => 0,
+        (false, false) => 6,
+        (false, true) => 32,
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Refiner {
-    /// The lot that is being made.
+    /// The lot that is being made, and the most spans that a plan could make of it.
     spans: Vec<Span>,
+    most_made: usize,
     pages: Vec<Span>,
-    /// Positions and words.
-    writes: Vec<(u64, u64)>,
-    sorted: Vec<(u64, u64)>,
-    ends: Vec<u32>,
+    /// By position, and the thin ones by owner and offset.
+    writes: Vec<Write>,
+    thin: Vec<Write>,
+    counts: Vec<u8>,
+    sort: BucketSort,
     entries: Vec<Entry>,
 }
 
 impl Refiner {
-    /// Makes about `most` spans at most, in the order of their tiles, from the first partitions that have pages.
+    /// Makes about `most` spans at most, in the order of their positions, from the first partitions that have pages.
     /// None if that takes another quantum.
     pub fn take(
         &mut self,
-        tiling: &Tiling,
+        (tiling, crowd): (&Tiling, u8),
         (radix, pool): (&mut Radix, &mut Pool),
         most: usize,
     ) -> Option<Vec<Span>> {
@@ -36,10 +48,11 @@ impl Refiner {
         while let Some((positions, writes)) = radix.first_filled() {
             // A host merges its ranks' entries only in sweeps that they have handed over whole.
             let ends_sweep = |last: &Span| tiling.sweep(last.position) < tiling.sweep(positions.start);
-            let is_long = 2 * spans.len() >= most && spans.last().is_some_and(ends_sweep);
+            let made = spans.len().max(self.most_made);
+            let is_long = 2 * made >= most && spans.last().is_some_and(ends_sweep);
             let (writes, tiles) = (writes.min(most), (positions.end - positions.start) >> tiling.shift());
             let more = writes.min((tiles as usize).saturating_add(writes / pool.page_entries() as usize + 2));
-            if is_long || spans.len() + more > most {
+            if is_long || made + more > most {
                 break;
             } else if effort >= QUANTUM {
                 self.spans = spans;
@@ -48,49 +61,67 @@ impl Refiner {
             self.pages.clear();
             radix.take_first(pool, most, &mut self.pages);
             self.writes.clear();
-            for page in &self.pages {
+            for (at, page) in self.pages.iter().enumerate() {
+                pool.prefetch(&self.pages[at + 1..]);
                 // Shared memory is never trusted with an index, not even our own.
                 let read = |&[entry, at]: &[Entry; 2]| {
                     (at.word.clamp(positions.start, positions.end - 1), entry.word)
                 };
                 self.writes.extend(pool.entries(page.extent).as_chunks().0.iter().map(read));
             }
-            let shift = tiling.shift();
-            self.sort(&positions, shift);
+            effort += self.writes.len();
+            let (shift, bits) = (tiling.shift(), tiling.sweep_values().next_power_of_two().ilog2());
+            let first = u64::from(tiling.sweep(positions.start)) * tiling.sweep_values();
+            if crowd > 0 {
+                self.find_thin(tiling, crowd, |(owner, offset)| {
+                    u64::from(owner.0) << bits | (offset - first)
+                });
+            }
+            // Thin writes come first, so that no page parts their entries.
             let mut rewriter = Rewriter::new(&self.pages);
-            for tile in self.sorted.chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
+            for same in self.sort.sort(&self.thin, bits).chunk_by(|a, b| a.0 >> bits == b.0 >> bits) {
+                let (owner, start) = (Rank((same[0].0 >> bits) as u32), same[0].0 >> bits << bits);
+                self.entries.clear();
+                self.entries.extend(same.iter().flat_map(|&(at, word)| {
+                    [word, first + (at - start)].map(|word| Entry { slot: 0, word })
+                }));
+                rewriter.write(pool, Tiling::THIN | tiling.position(owner, first), &self.entries, &mut spans);
+            }
+            let thin_spans = spans.len();
+            for tile in self.sort.sort(&self.writes, shift).chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
                 let start = tile[0].0 >> shift << shift;
                 self.entries.clear();
                 self.entries.extend(tile.iter().map(|&(at, word)| Entry { slot: (at - start) as u16, word }));
                 rewriter.write(pool, start, &self.entries, &mut spans);
             }
             rewriter.release(pool);
-            effort += self.writes.len();
+            self.most_made = made + self.thin.len().min(more) + spans.len() - thin_spans;
         }
         // A crowded partition was sorted a part at a time.
-        spans.sort_by_key(|span| span.position);
+        spans.sort_by_key(Span::order);
+        self.most_made = 0;
         Some(spans)
     }
 
-    /// A counting sort by tile. Where tiles outnumber the writes, several share a bin, which is then sorted by comparing.
-    ///
-    /// It is stable, so a payload stays behind its value.
-    fn sort(&mut self, positions: &Range<u64>, shift: u32) {
-        let last = positions.end - 1 - positions.start;
-        let bin_shift = shift.max((last / self.writes.len() as u64 + 1).next_power_of_two().ilog2());
-        let bin = |position: u64| ((position - positions.start) >> bin_shift) as usize;
-        self.ends.clear();
-        self.ends.resize((last >> bin_shift) as usize + 2, 0);
-        self.writes.iter().for_each(|write| self.ends[bin(write.0) + 1] += 1);
-        (1..self.ends.len()).for_each(|at| self.ends[at] += self.ends[at - 1]);
-        self.sorted.resize(self.writes.len(), (0, 0));
-        for &write in &self.writes {
-            let end = &mut self.ends[bin(write.0)];
-            (self.sorted[*end as usize], *end) = (write, *end + 1);
+    /// Moves the writes of tiles that have less than a `crowd`, under their new `key`s. It counts by a hash, so a few of them stay.
+    fn find_thin(&mut self, tiling: &Tiling, crowd: u8, key: impl Fn((Rank, u64)) -> u64) {
+        let (bits, shift) = ((4 * self.writes.len() + 2).ilog2(), tiling.shift());
+        let hash = move |write: &Write| {
+            ((write.0 >> shift).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize
+        };
+        self.counts.clear();
+        self.counts.resize(1 << bits, 0);
+        self.writes.iter().for_each(|it| self.counts[hash(it)] = self.counts[hash(it)].saturating_add(1));
+        self.thin.resize(self.writes.len(), (0, 0));
+        let (writes, thin, counts, mut kept) =
+            (&mut self.writes[..], &mut self.thin[..], &self.counts[..], 0);
+        for at in 0..writes.len() {
+            match counts[hash(&writes[at])] < crowd {
+                true => thin[at - kept] = (key(tiling.place(writes[at].0)), writes[at].1),
+                false => (writes[kept], kept) = (writes[at], kept + 1),
+            }
         }
-        if bin_shift > shift {
-            let bins = self.sorted.chunk_by_mut(|a, b| bin(a.0) == bin(b.0));
-            bins.for_each(|bin| bin.sort_by_key(|write| write.0 >> shift));
-        }
+        self.thin.truncate(self.writes.len() - kept);
+        self.writes.truncate(kept);
     }
 }

@@ -30,7 +30,7 @@ fn collect(tiling: &Tiling, radix: &mut Radix, pool: &mut Pool, found: &mut Vec<
     let mut spans =
         if radix.is_coarse() { Vec::new() } else { radix.take(pool, tiling.positions(&SWEEPS).start) };
     while radix.first_filled().is_some() {
-        let lot = Refiner::default().take(tiling, (radix, pool), 40).unwrap();
+        let lot = Refiner::default().take((tiling, 0), (radix, pool), 40).unwrap();
         assert!(lot.len() <= 42 && lot.is_sorted_by_key(|span| span.position));
         spans.extend(lot);
     }

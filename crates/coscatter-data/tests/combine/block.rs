@@ -1,7 +1,7 @@
 //! A block against a plain map, whichever way it keeps its values.
 
 use coscatter_base::{Op, Type, mix};
-use coscatter_data::combine::{Block, BlockError, Element, Recycler, Run};
+use coscatter_data::combine::{Block, BlockError, Element, Piece, Recycler, Run};
 use std::collections::BTreeMap;
 use std::sync::Barrier;
 
@@ -231,5 +231,34 @@ fn reads_stay_right_while_other_threads_make_the_dense_slice() {
             assert!(block.touched(0).eq(model.clone()));
             assert!((0..len).step_by(5).all(|at| block.raw(at) == Some(expected[at as usize])));
         });
+    }
+}
+
+#[test]
+fn values_with_places_survive_a_piece_and_are_found_in_every_way() {
+    for gap in [300, 1 << 40] {
+        let places = Vec::from_iter((0..700).map(|nth| nth * gap + nth % 7));
+        let run = Run { slots: (0..700).collect(), words: (1..=700).collect(), places, ..Run::default() };
+        let (width, mut bytes, mut read) = (700 * gap, Vec::new(), Run::default());
+        Piece { offset: 9, width }.encode(Type::U64, &run, &mut bytes);
+        assert!(Piece::decode(Type::U64, &bytes[..bytes.len() / 2], &mut read).is_err());
+        assert!(Piece::decode(Type::U64, &bytes, &mut read).is_ok() && read == run);
+        let mut block = Block::new(Type::U64, 9 + width, 0, &Recycler::default());
+        assert!(block.insert(9, 699 * gap, &run).is_err());
+        block.insert(9, width, &run).unwrap();
+        let expected = Vec::from_iter(run.places.iter().map(|place| 9 + place).zip(1..));
+        assert!(block.touched::<u64>(expected[299].0 + 1).eq(expected[300..].iter().copied()));
+        for &(at, value) in &expected {
+            block.extract(at - 5, 100, &mut read);
+            assert_eq!((&read.slots[..], &read.words[..]), (&[5][..], &[value][..]));
+            assert_eq!([block.raw(at), block.raw(at + 1)], [Some(value), Some(0)]);
+            assert_eq!(block.untouched_until(at - 9), at);
+        }
+        if gap == 300 {
+            let mut merged = vec![0u64; 9 + width as usize];
+            block.merge_into(Op::Sum, &mut merged);
+            assert!(block.values::<u64>().unwrap() == merged);
+            assert!((0..).zip(merged).filter(|it| it.1 != 0).eq(expected));
+        }
     }
 }

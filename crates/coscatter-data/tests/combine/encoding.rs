@@ -13,8 +13,13 @@ fn encoded(ty: Type, run: &Run) -> Vec<u8> {
     let mut bytes = vec![0xff; 3];
     run.encode(ty, &mut bytes);
     assert_eq!(bytes[..3], [0xff; 3], "encoding appends");
-    let stale =
-        Run { slots: vec![9; 5], words: vec![!0; 5], extra_slots: vec![9; 2], extra_words: vec![!0; 2] };
+    let stale = Run {
+        slots: vec![9; 5],
+        words: vec![!0; 5],
+        extra_slots: vec![9; 2],
+        extra_words: vec![!0; 2],
+        places: vec![7],
+    };
     let mut copy = stale;
     copy.decode(ty, &bytes[3..]).unwrap();
     assert!(copy == *run);
@@ -51,6 +56,7 @@ fn runs() -> impl Strategy<Value = Run> {
         let mut extra_slots: Vec<u32> = extras.map(|index| *index.get(&slots)).collect();
         extra_slots.sort();
         (words(slots.len()), words(extra_slots.len())).prop_map(move |(words, extra_words)| Run {
+            places: Vec::new(),
             slots: slots.clone(),
             words,
             extra_slots: extra_slots.clone(),
@@ -206,7 +212,7 @@ fn the_format_stays_as_it_is() {
         let extra_slots: Vec<_> = slots.iter().copied().filter(|slot| slot % 7 == 0).collect();
         let extra_words = extra_slots.iter().map(|&slot| dice(slot.into()) << 45).collect();
         let words = (0..count).map(|i| (dice(!i) >> bits) / (1 + dice(i) % 9)).collect();
-        let run = Run { slots, words, extra_slots, extra_words };
+        let run = Run { slots, words, extra_slots, extra_words, places: Vec::new() };
         for ty in [Type::F64, Type::U64] {
             digest = encoded(ty, &run).iter().fold(digest, |digest, &byte| mix(digest ^ u64::from(byte)));
         }

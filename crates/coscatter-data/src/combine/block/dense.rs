@@ -89,16 +89,41 @@ impl Dense {
 
 /// The set values of one span, wherever they lie.
 pub(super) enum View<'a, T> {
-    Thin(&'a [u16], ThinValues<'a, T>),
+    Thin(Slots<'a>, ThinValues<'a, T>),
     /// A bitmap, and all the values.
     Thick(&'a [u64], &'a [T]),
+}
+
+/// Where the values of a thin span lie in it.
+#[derive(Clone, Copy)]
+pub(super) struct Slots<'a>(&'a [u16], Option<&'a Vec<u64>>);
+
+impl Slots<'_> {
+    #[inline(always)]
+    pub fn get(self, nth: usize) -> usize {
+        self.1.map_or(self.0[nth].into(), |far| far[nth] as usize)
+    }
+
+    /// Each with its number.
+    pub fn iter(self) -> impl Iterator<Item = (usize, usize)> {
+        (0..self.0.len()).map(move |nth| (nth, self.get(nth)))
+    }
+
+    /// The numbers of those in a `part`.
+    pub fn within(self, part: Range<usize>) -> Range<usize> {
+        let before = |bound: usize| match self.1 {
+            Some(far) => far.partition_point(|&place| place < bound as u64),
+            None => self.0.partition_point(|&slot| usize::from(slot) < bound),
+        };
+        before(part.start)..before(part.end)
+    }
 }
 
 pub(super) struct ThinValues<'a, T>(Place<'a, T>);
 
 enum Place<'a, T> {
     Packed(&'a [T]),
-    Dense { dense: &'a Dense, start: usize, slots: &'a [u16] },
+    Dense { dense: &'a Dense, start: usize, slots: Slots<'a> },
 }
 
 impl<T: Element> ThinValues<'_, T> {
@@ -108,7 +133,7 @@ impl<T: Element> ThinValues<'_, T> {
         match self.0 {
             Place::Packed(values) => values[nth],
             Place::Dense { dense, start, slots } => {
-                let at = start + usize::from(slots[nth]);
+                let at = start + slots.get(nth);
                 // SAFETY: a touched value is in no gap.
                 unsafe { dense.range::<T>(at..at + 1).as_ref()[0] }
             }
@@ -164,6 +189,10 @@ impl Block {
         stretches.into_iter().map(|it| (it.start as u64, unsafe { dense.range(it).as_ref() })).collect()
     }
 
+    pub(super) fn slots_of(&self, first: usize, count: u16, far: u32) -> Slots<'_> {
+        Slots(&self.slots[first..][..count.into()], self.far.get(far as usize))
+    }
+
     /// Calls `look` with the span that begins at `start`.
     #[inline(always)]
     pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {
@@ -173,11 +202,11 @@ impl Block {
         let (dense, start) = (self.dense.get(), start as usize);
         let packed = || guard.as_deref().expect("the values are packed until there is a dense array");
         let seen = look(match span {
-            Span::Thin { first, count } => {
-                let slots = &self.slots[first..][..count as usize];
+            Span::Thin { first, count, far } => {
+                let slots = self.slots_of(first, count, far);
                 let place = match dense {
                     Some(dense) => Place::Dense { dense, start, slots },
-                    None => Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..slots.len()]),
+                    None => Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..count.into()]),
                 };
                 View::Thin(slots, ThinValues(place))
             }
@@ -272,12 +301,7 @@ impl Block {
             let out = &mut all[start as usize..];
             self.view(start, span, |view| match view {
                 View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
-                View::Thin(slots, values) => {
-                    slots
-                        .iter()
-                        .enumerate()
-                        .for_each(|(nth, &slot)| out[usize::from(slot)] = values.get(nth));
-                }
+                View::Thin(slots, values) => slots.iter().for_each(|(nth, slot)| out[slot] = values.get(nth)),
             });
         }
     }
@@ -291,11 +315,10 @@ impl Block {
             let start = start as usize;
             match span {
                 Span::Thick { width, .. } => pass(start..start + width as usize),
-                Span::Thin { first, count } => {
-                    let places =
-                        self.slots[first..][..count as usize].iter().map(|&it| start + usize::from(it));
-                    places.for_each(|at| pass(at..at + 1));
-                }
+                Span::Thin { first, count, far } => self
+                    .slots_of(first, count, far)
+                    .iter()
+                    .for_each(|(_, at)| pass(start + at..start + at + 1)),
             }
         }
         pass(self.len as usize..self.len as usize);

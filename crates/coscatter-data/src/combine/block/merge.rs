@@ -44,9 +44,7 @@ impl Block {
             let into = &mut into[start as usize..];
             self.view(start, span, |view| match view {
                 View::Thin(slots, values) => {
-                    for (nth, &slot) in slots.iter().enumerate() {
-                        into[usize::from(slot)] = op(into[usize::from(slot)], values.get(nth));
-                    }
+                    slots.iter().for_each(|(nth, slot)| into[slot] = op(into[slot], values.get(nth)))
                 }
                 View::Thick(bits, values) => at_full_speed(
                     #[inline(always)]

@@ -3,6 +3,7 @@
 //! Finished ranges go in, in any order, and are cut into *spans* of at most 65,536 values. A span records which
 //! of its values were touched as a container of a Roaring bitmap does (Chambi et al., 2016): a *thin* one in a
 //! sorted list of 16-bit slots, a *thick* one in a bitmap. Either takes at most a bit for each value.
+//! Values that lie far apart, such as those of hashed keys, share a thin span of any width, which lists their whole places too.
 //!
 //! The values are *packed*, span after span, until they would fill a sixteenth of the dense array. Then they
 //! move to their places in that array. journal/sparse-results.md has the options and their numbers.
@@ -38,6 +39,8 @@ use std::sync::{PoisonError, RwLock};
 const SPAN_VALUES: usize = 1 << 16;
 /// A span is thin up to one touched value in so many, where its list is as large as its bitmap would be.
 const THIN_RATIO: usize = u16::BITS as usize;
+/// A walk copies a span at a time, so one of far values has only so many.
+const FAR_VALUES: usize = 256;
 /// Values stay packed up to one in so many of the block. It bounds what is copied, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
 /// Fewer values than these say too little about the rest of a block.
@@ -89,6 +92,7 @@ pub struct Block {
     spans: BTreeMap<u64, Span>,
     /// The lists of the thin spans.
     slots: Vec<u16>,
+    far: Vec<Vec<u64>>,
     /// The bitmaps of the thick spans.
     bits: Vec<u64>,
     /// Locked for writing only to free it, once `dense` is set. Nobody ever waits for this lock: in a forked child
@@ -106,8 +110,8 @@ pub struct Block {
 
 #[derive(Clone, Copy, Debug)]
 enum Span {
-    /// Its list is `slots[first..][..count]`.
-    Thin { first: usize, count: u32 },
+    /// Its list is `slots[first..][..count]`, unless there is a `far[far]`.
+    Thin { first: usize, count: u16, far: u32 },
     /// Its bitmap starts at `bits[first]`.
     Thick { first: usize, width: u32 },
 }
@@ -135,6 +139,7 @@ impl Block {
             covered: BTreeMap::new(),
             spans: BTreeMap::new(),
             slots: Vec::new(),
+            far: Vec::new(),
             bits: Vec::new(),
             packed: RwLock::default(),
             dense: SetOnce::default(),
@@ -182,14 +187,22 @@ impl Block {
     pub fn insert(&mut self, offset: u64, width: u64, run: &Run) -> Result<(), BlockError> {
         let (mut slots, mut words) = (&run.slots[..], &run.words[..]);
         self.skip(offset, width, run)?;
-        while let Some(&lowest) = slots.first() {
+        for (places, words) in run.places.chunks(FAR_VALUES).zip(words.chunks(FAR_VALUES)) {
+            let mut far = Vec::new();
+            reserve(&mut far, places.len()).and_then(|()| reserve(&mut self.far, 1))?;
+            far.extend(places.iter().map(|place| place - places[0]));
+            let span = (far.iter().copied(), words);
+            with_element!(self.word_type, T => self.add_thin::<T>((offset + places[0], self.far.len() as u32), span))?;
+            self.far.push(far);
+        }
+        while let Some(&lowest) = slots.first().filter(|_| run.places.is_empty()) {
             let window = |slot: u32| slot as usize / SPAN_VALUES;
             let count = slots.partition_point(|&slot| window(slot) == window(lowest));
             let skipped = (window(lowest) * SPAN_VALUES) as u64;
             let (start, width) = (offset + skipped, (width - skipped).min(SPAN_VALUES as u64) as usize);
             let span = (&slots[..count], &words[..count]);
             with_element!(self.word_type, T => if count * THIN_RATIO <= width {
-                self.add_thin::<T>(start, span)
+                self.add_thin::<T>((start, u32::MAX), (span.0.iter().map(|&slot| (slot as u16).into()), span.1))
             } else {
                 let fill = self.fill_from::<T>(start);
                 self.new_thick(start, width).map(|(values, bits)| spread(span, fill, values, bits))
@@ -205,7 +218,9 @@ impl Block {
     /// If the range overlaps an earlier one or the block's end, or if the run is unsound.
     pub fn skip(&mut self, offset: u64, width: u64, run: &Run) -> Result<(), Malformed> {
         let slots = &run.slots[..];
-        if slots.len() != run.words.len() || run.entries() != slots.len() || !lie_in_order(slots, width) {
+        let has_places = [0, slots.len()].contains(&run.places.len()) && lie_in_order(&run.places, width);
+        if [run.words.len(), run.entries()] != [slots.len(); 2] || !lie_in_order(slots, width) || !has_places
+        {
             return Err(Malformed("a run is not the finished values of its range"));
         }
         self.cover(offset, width)
@@ -270,24 +285,28 @@ impl Block {
         Ok(())
     }
 
-    /// Adds a thin span. Only the low 16 bits of the slots count.
-    fn add_thin<T: Element>(&mut self, start: u64, span: (&[u32], &[u64])) -> Result<(), BlockError> {
-        let (first, count) = (self.slots.len(), span.0.len());
+    /// Adds a thin span, of some places and their words.
+    fn add_thin<T: Element>(
+        &mut self,
+        (start, far): (u64, u32),
+        span: (impl Iterator<Item = u64> + Clone, &[u64]),
+    ) -> Result<(), BlockError> {
+        let (first, count) = (self.slots.len(), span.1.len());
         if self.outgrows_packing(count) {
             self.move_to_dense::<T>();
         }
         reserve(&mut self.slots, count)?;
-        let entries = span.0.iter().zip(span.1).map(|(&slot, &word)| (slot as u16, T::from_word(word)));
+        let entries = span.0.clone().zip(span.1).map(|(place, &word)| (place as usize, T::from_word(word)));
         if let Some(dense) = self.dense.get_mut() {
             let values = &mut dense.values_mut()[start as usize..];
-            entries.for_each(|(slot, value)| values[usize::from(slot)] = value);
+            entries.for_each(|(place, value)| values[place] = value);
         } else {
             let packed = self.packed.get_mut().unwrap_or_else(PoisonError::into_inner);
             let values = grow(&mut packed.thin, first, count)?;
             values.iter_mut().zip(entries).for_each(|(place, (_, value))| *place = value);
         }
-        self.slots.extend(span.0.iter().map(|&slot| slot as u16));
-        self.spans.insert(start, Span::Thin { first, count: count as u32 });
+        self.slots.extend(span.0.map(|place| place as u16));
+        self.spans.insert(start, Span::Thin { first, count: count as u16, far });
         Ok(())
     }
 
@@ -349,9 +368,9 @@ impl Default for Block {
 }
 
 /// Whether `slots` increase strictly, and stay below `width`.
-fn lie_in_order(slots: &[u32], width: u64) -> bool {
+fn lie_in_order<T: Copy + Ord + Into<u64>>(slots: &[T], width: u64) -> bool {
     let Some(&last) = slots.last() else { return true };
-    u64::from(last) < width && slots.iter().zip(&slots[1..]).fold(true, |so_far, (a, b)| so_far & (a < b))
+    last.into() < width && slots.iter().zip(&slots[1..]).fold(true, |so_far, (a, b)| so_far & (a < b))
 }
 
 /// Writes a thick span. Only the low 16 bits of the slots count.

@@ -1,7 +1,7 @@
 //! The ways to read a block that leave it sparse.
 
 use super::dense::{Dense, View};
-use super::{Block, SPAN_VALUES, Span, with_element};
+use super::{Block, Span, with_element};
 use crate::combine::element::Element;
 use crate::combine::run::Run;
 use crate::combine::touched::{count_ones, list_ones};
@@ -83,10 +83,10 @@ impl Block {
             return Some(values[at as usize]);
         }
         let (&start, &span) = self.spans.range(..=at).next_back()?;
-        let slot = u16::try_from(at - start).ok()?;
+        let slot = (at - start) as usize;
         self.view(start, span, |view| match view {
-            View::Thin(slots, values) => slots.binary_search(&slot).ok().map(|nth| values.get(nth)),
-            View::Thick(_, values) => values.get(usize::from(slot)).copied(),
+            View::Thin(slots, values) => slots.within(slot..slot + 1).next().map(|nth| values.get(nth)),
+            View::Thick(_, values) => values.get(slot).copied(),
         })
     }
 
@@ -105,13 +105,20 @@ impl Block {
     /// If `T` is not their type.
     pub fn touched<T: Element>(&self, from: u64) -> impl Iterator<Item = (u64, T)> {
         let parts = self.spans_in(from..self.len).flat_map(|(start, span, part)| {
-            let step = if matches!(span, Span::Thin { .. }) { SPAN_VALUES } else { WALK_VALUES };
+            let step = if matches!(span, Span::Thin { .. }) { part.len().max(1) } else { WALK_VALUES };
             part.clone().step_by(step).map(move |at| (start, span, at..part.end.min(at + step)))
         });
         parts.flat_map(|(start, span, part)| {
-            let (mut slots, mut values) = (Vec::new(), Vec::new());
-            self.view(start, span, |view| copy(view, part, 0, (&mut slots, &mut values), |value: T| value));
-            slots.into_iter().map(move |slot| start + u64::from(slot)).zip(values)
+            self.view(start, span, |view| match view {
+                View::Thin(slots, values) => Vec::from_iter(
+                    slots.within(part).map(|nth| (start + slots.get(nth) as u64, values.get(nth))),
+                ),
+                View::Thick(..) => {
+                    let (mut slots, mut values) = (Vec::new(), Vec::new());
+                    copy(view, part, 0, (&mut slots, &mut values), |value: T| value);
+                    slots.into_iter().map(|slot| start + u64::from(slot)).zip(values).collect()
+                }
+            })
         })
     }
 
@@ -127,15 +134,21 @@ impl Block {
 
     /// A position from `from` on before which no value is touched. It is near the next touched one, or the end.
     pub fn untouched_until(&self, from: u64) -> u64 {
-        let next = self.spans_in(from..self.len).find(|(_, _, part)| !part.is_empty());
-        next.map_or(self.len, |(start, _, _)| start.max(from))
+        let next = self.spans_in(from..self.len).find_map(|(start, span, part)| match span {
+            Span::Thin { first, count, far } => {
+                let slots = self.slots_of(first, count, far);
+                slots.within(part).next().map(|nth| start + slots.get(nth) as u64)
+            }
+            Span::Thick { .. } => (!part.is_empty()).then_some(start.max(from)),
+        });
+        next.unwrap_or(self.len)
     }
 
     /// The spans that may reach into `range`: the start of each, and those of its slots that would lie inside.
     fn spans_in(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Span, Range<usize>)> {
         let first = self.spans.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
         self.spans.range(first..range.end.max(first)).map(move |(&start, &span)| {
-            let width = if let Span::Thick { width, .. } = span { width as usize } else { SPAN_VALUES };
+            let width = if let Span::Thick { width, .. } = span { width as usize } else { usize::MAX };
             let slot = |at: u64| at.saturating_sub(start).min(width as u64) as usize;
             (start, span, slot(range.start)..slot(range.end))
         })
@@ -153,9 +166,8 @@ fn copy<T: Element, Out: bytemuck::Pod>(
     match view {
         _ if part.is_empty() => {}
         View::Thin(slots, values) => {
-            let nth = |bound: usize| slots.partition_point(|&slot| usize::from(slot) < bound);
-            let taken = nth(part.start)..nth(part.end);
-            out_slots.extend(slots[taken.clone()].iter().map(|&slot| shift.wrapping_add(slot.into())));
+            let taken = slots.within(part);
+            out_slots.extend(taken.clone().map(|nth| shift.wrapping_add(slots.get(nth) as u32)));
             out_values.extend(taken.map(|nth| convert(values.get(nth))));
         }
         View::Thick(bits, values) => with_simd(

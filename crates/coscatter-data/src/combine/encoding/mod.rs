@@ -100,6 +100,7 @@ fn read(bytes: &[u8], run: &mut Run, ty: Type, slots: Option<&[u16]>) -> Result<
     let most = bytes.len().saturating_mul(MOST_ENTRIES_A_BYTE).min(u32::MAX as usize) as u64;
     let mains = input.number(most)?;
     let extras = input.number(most - mains)?;
+    run.places.clear();
     resize(&mut run.slots, mains)?;
     resize(&mut run.words, mains)?;
     resize(&mut run.extra_slots, extras)?;

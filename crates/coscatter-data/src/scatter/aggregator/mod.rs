@@ -113,6 +113,7 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
         let fewest = FEWEST_ENCODED.min(bucket.width + 1);
         // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
         let is_raw = (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
+            || bucket.is_thin()
             || inboxes[stage].count(turn, fewest) < fewest;
         let header =
             Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
@@ -120,6 +121,7 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
         let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
         // A relay has room for only one record from each source.
         let is_tagged = outbox.dictionary.is_in_use
+            && !bucket.is_thin()
             && (stage == Stage::Gateway || !is_raw)
             && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
         Ok(Job {

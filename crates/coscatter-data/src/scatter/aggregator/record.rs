@@ -8,6 +8,7 @@ use crate::flow::error::ExchangeError;
 use crate::flow::inbox::{Inbox, Turn};
 use crate::flow::message::{Form, Header, Stage, begin_record};
 use crate::flow::outbox::{Kind, Outbox};
+use crate::plan::Tiling;
 use coscatter_base::codec::encode;
 use coscatter_base::{Malformed, Rank};
 use coscatter_os::cpu::at_full_speed;
@@ -102,9 +103,10 @@ impl Job {
     ) -> Result<usize, Malformed> {
         let turn = self.from.1;
         let room = (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>();
-        let count = inbox.count(turn, room - room % context.spec.op.operand_entries());
+        // A value and its payload take four entries of a thin bucket.
+        let count = inbox.count(turn, room / 4 * 4);
         self.header.counted = count as u64;
-        outbox.stats.entries_sent += count as u64;
+        outbox.stats.entries_sent += count as u64 >> (turn.position / Tiling::THIN);
         outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {
             begin_record(out, &self.header, count * size_of::<Entry>());
             let mut left = count;

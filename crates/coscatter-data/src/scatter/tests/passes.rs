@@ -95,6 +95,21 @@ fn thin_and_crowded_tiles_side_by_side_are_merged_exactly_and_stored() {
 }
 
 #[test]
+fn hashed_keys_take_no_record_each_and_are_exact_however_often_they_repeat() {
+    let aims: [fn(u64, u64) -> u64; 3] =
+        [USUAL.aim, |_, random| mix(random % 3000), |_, random| mix(random >> (random % 64))];
+    let job = Job { ranks: 4, cells: 1 << 61, writes: |_| 30_000, budget_bytes: 64 << 20, ..USUAL };
+    for (aim, has_pairs) in aims.into_iter().flat_map(|aim| [(aim, false), (aim, true)]) {
+        runs(Job { aim, has_pairs, durability: Durability::Stored, ..job });
+        runs(Job { aim, has_pairs, cells: 1 << 30, budget_bytes: 1 << 20, ..job });
+    }
+    let (mut running, mut bytes) = (Job { durability: Durability::Bare, ..job }.start(), 0);
+    running.settle(&mut |_, message| bytes += message.len()).unwrap();
+    // Half of the writes leave their host. A span alone would take 16 bytes for each.
+    assert!(bytes < 12 * 4 * 30_000, "{bytes} bytes");
+}
+
+#[test]
 fn a_round_finds_nothing_of_the_last_in_the_memory_that_it_left_even_if_that_broke_off() {
     let mut workspaces = USUAL.workspaces();
     for seed in 0..12 {

@@ -149,7 +149,7 @@ impl Own {
                 lot.spans.push(Span { position, extent });
             }
         };
-        lot.spans.sort_by_key(|span| span.position);
+        lot.spans.sort_by_key(Span::order);
         let open = reached?;
         let spans = lot.spans.split_off(lot.spans.partition_point(|span| sweep(span.position) <= open));
         Some(Staged { spans, until: std::mem::replace(&mut lot.until, open) })

@@ -113,8 +113,7 @@ impl Export {
             while at < end {
                 // A hole in the file reads as zeros.
                 if spec.fill == 0 && !spec.op.takes_pairs() {
-                    let next = run.slots.partition_point(|&slot| offset + u64::from(slot) < at);
-                    at = run.slots.get(next).map_or(end, |&slot| offset + u64::from(slot));
+                    at = run.next_place(at - offset).map_or(end, |place| offset + place);
                 }
                 let mut chunk = Vec::from_iter(at..end.min(at + CHUNK_VALUES));
                 if !piece.look_up(&mut chunk) {
