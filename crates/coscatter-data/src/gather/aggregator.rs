@@ -118,15 +118,17 @@ impl Aggregator {
                     }
                 };
             tools.outbox.stats.entries_sent += if is_far { slots as u64 } else { 0 };
+            let to = if is_far { context.topology().gateways(context.host, answerer)[1] } else { answerer };
             let key = (part.position, [context.me(), answerer], is_coded);
             let (request, data) = match is_far.then(|| tools.outbox.dictionary.offer_set(key, set)).flatten()
             {
-                Some(is_new) => {
-                    (Record::Tagged { number, part, is_coded, is_new }, if is_new { set } else { &[] })
-                }
-                None => (Record::Request(Ticket::Aggregator(number), part), set),
+                Some(is_new) => (
+                    Record::Tagged { number, part, answerer, is_coded, is_new },
+                    if is_new { set } else { &[] },
+                ),
+                None => (Record::Request(Ticket::Aggregator(number), part, answerer), set),
             };
-            request.send(&mut tools.outbox, (answerer, Kind::Requests), data);
+            request.send(&mut tools.outbox, (to, Kind::Requests), data);
             effort += 256 * wishes.len() + slots;
             self.held_bytes += size_of::<Open>();
             let bytes = if is_far { slots * context.spec.ty.bytes() } else { 0 };

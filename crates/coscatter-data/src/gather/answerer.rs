@@ -3,6 +3,8 @@
 //! Requests wait under credit, which is given back as they are answered. An intermediate's own need none, and the owner answers
 //! them at once, so credit cannot deadlock. They are for a cell at most once, and so for no more than the owner's block.
 //!
+//! Requests take a scatter's connections. The far gateway hands on those for its neighbours, a window at a time, when it has none to answer itself.
+//!
 //! Invariant: an owner's answers for one part come in the order of their requests.
 
 use super::Tools;
@@ -10,7 +12,7 @@ use super::wire::{self, Part, Record, Ticket};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::Turn;
-use crate::flow::outbox::Kind;
+use crate::flow::outbox::{Kind, Outbox};
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
 use coscatter_os::Allowance;
@@ -18,10 +20,13 @@ use coscatter_os::cpu::prefetch;
 use std::collections::{BTreeMap, VecDeque};
 
 const AHEAD_BYTES: usize = 2048;
+/// The answers that a gateway may await from its neighbours.
+const MOST_HANDED_ON_BYTES: usize = 256 << 10;
 
 pub(super) struct Request {
     pub from: Rank,
     pub ticket: Ticket,
+    pub answerer: Rank,
     pub part: Part,
     pub set: Bytes,
     /// The credit that it has cost, if any.
@@ -29,6 +34,18 @@ pub(super) struct Request {
 }
 
 const _: () = assert!(size_of::<Request>() <= crate::flow::credit::WAITING_RECORD_BYTES);
+
+impl Request {
+    /// Sends its answer, and gives its credit back.
+    fn reply(self, context: &Context, outbox: &mut Outbox, values: &[u8]) {
+        let kind = if matches!(self.ticket, Ticket::Intermediate(_)) { Kind::Prompt } else { Kind::Answers };
+        let is_slow = !context.is_near(self.from) && !outbox.link.is_fast;
+        wire::send_answer(outbox, (self.from, kind), (self.ticket, is_slow), values);
+        if self.cost > 0 {
+            outbox.give_credit(self.from, self.cost);
+        }
+    }
+}
 
 /// A part of another rank's block, as far as it has been asked for.
 struct Cached {
@@ -45,18 +62,28 @@ struct Cached {
 ///
 /// In the order of their arrival all would answer the earliest host first, flood its link, and leave the others' idle.
 #[derive(Default)]
-struct Due(BTreeMap<(Turn, u64), Request>, u64);
+struct Due(BTreeMap<(bool, Turn, u64), Request>, u64);
 
 impl Due {
     fn push(&mut self, context: &Context, request: Request) {
         self.1 += 1;
-        self.0.insert((Turn::of(context, request.part.position, request.from), self.1), request);
+        self.0.insert(
+            (
+                request.answerer != context.me(),
+                Turn::of(context, request.part.position, request.from),
+                self.1,
+            ),
+            request,
+        );
     }
 }
 
 #[derive(Default)]
 pub(super) struct Answerer {
     due: Due,
+    /// By ticket, each with the bytes of its answer.
+    handed_on: BTreeMap<u64, (Request, usize)>,
+    handed_on_bytes: usize,
     cache: Vec<Cached>,
     numbers: BTreeMap<Part, usize>,
     cached_values: u64,
@@ -74,9 +101,17 @@ impl Answerer {
         self.held_bytes += request.cost;
         let (owner, _) = context.routes.tiling.place(request.part.position);
         match (owner == context.me(), request.ticket) {
+            (_, Ticket::Aggregator(_))
+                if request.answerer != context.me() && context.neighbours().contains(&request.answerer) =>
+            {
+                self.due.push(context, request)
+            }
+            _ if request.answerer != context.me() => {
+                return Err(Malformed("a request for another rank").into());
+            }
             (true, Ticket::Intermediate(_)) => _ = self.answer(context, (tools, block), request)?,
             (true, _) => self.due.push(context, request),
-            (false, Ticket::Aggregator(_)) => {
+            (false, Ticket::Aggregator(_) | Ticket::Gateway(_)) => {
                 let number = self.number(context, request.part)?;
                 self.fetch(context, tools, (owner, number), &request.set)?;
                 match self.cache[number]
@@ -152,7 +187,7 @@ impl Answerer {
         }
         fetched.iter_mut().zip(&self.bits).for_each(|(fetched, word)| *fetched |= word);
         let set = tools.sets.encode(&self.bits, !tools.outbox.link.is_fast);
-        let request = Record::Request(Ticket::Intermediate(number as u64), *part);
+        let request = Record::Request(Ticket::Intermediate(number as u64), *part, owner);
         request.send(&mut tools.outbox, (owner, Kind::Prompt), set);
         awaited.push_back((set.into(), Vec::new()));
         Ok(())
@@ -183,14 +218,41 @@ impl Answerer {
         context: &Context,
         (tools, block): (&mut Tools, Option<&[u8]>),
     ) -> Result<bool, ExchangeError> {
-        let mut effort = 0;
+        let (mut effort, window) =
+            (0, MOST_HANDED_ON_BYTES.min(context.settings.job_config.outbox_bytes() / 2));
         while effort < 2 * QUANTUM
             && tools.outbox.has_room_for_answers()
-            && let Some((_, request)) = self.due.0.pop_first()
+            && let Some(first) =
+                self.due.0.first_entry().filter(|it| !it.key().0 || self.handed_on_bytes < window)
         {
-            effort += 64 + self.answer(context, (tools, block), request)?;
+            let ((is_for_neighbour, _, number), request) = first.remove_entry();
+            if is_for_neighbour {
+                let slots = tools.sets.decode(request.part, &request.set)?.len();
+                let record = Record::Request(Ticket::Gateway(number), request.part, request.answerer);
+                record.send(&mut tools.outbox, (request.answerer, Kind::Requests), &request.set);
+                self.handed_on.insert(number, (request, slots * context.spec.ty.bytes()));
+                (self.handed_on_bytes, effort) =
+                    (self.handed_on_bytes + slots * context.spec.ty.bytes(), effort + 64 + slots);
+            } else {
+                effort += 64 + self.answer(context, (tools, block), request)?;
+            }
         }
         Ok(effort > 0)
+    }
+
+    /// A neighbour has answered.
+    pub fn pass_on(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        number: u64,
+        values: &[u8],
+    ) -> Result<(), Malformed> {
+        let (request, bytes) = self.handed_on.remove(&number).ok_or(Malformed("an answer to no request"))?;
+        (self.handed_on_bytes, self.held_bytes) =
+            (self.handed_on_bytes - bytes, self.held_bytes - request.cost);
+        request.reply(context, &mut tools.outbox, values);
+        Ok(())
     }
 
     /// Gives the number of values.
@@ -198,7 +260,7 @@ impl Answerer {
         &mut self,
         context: &Context,
         (tools, block): (&mut Tools, Option<&[u8]>),
-        Request { from, ticket, part, set, cost }: Request,
+        request @ Request { from, ticket, part, .. }: Request,
     ) -> Result<usize, ExchangeError> {
         let table = match context.routes.tiling.place(part.base()) {
             (owner, offset) if owner == context.me() => {
@@ -206,8 +268,9 @@ impl Answerer {
             }
             _ => &self.cache[self.numbers[&part]].table,
         };
-        let (slots, outbox) = (tools.sets.decode(part, &set)?, &mut tools.outbox);
-        let is_slow = !context.is_near(from) && !outbox.link.is_fast;
+        let (slots, outbox) = (tools.sets.decode(part, &request.set)?, &mut tools.outbox);
+        let is_slow =
+            (!context.is_near(from) || matches!(ticket, Ticket::Gateway(_))) && !outbox.link.is_fast;
         // Many slots ascend, and need most lines of a block that is in no cache.
         let (size, ahead) =
             (context.spec.ty.bytes(), if wire::is_few(part, slots.len()) { 0 } else { AHEAD_BYTES });
@@ -216,16 +279,12 @@ impl Answerer {
             slot as usize
         };
         let values = tools.answers.pick(table, (slots, place), is_slow);
-        let (kind, count) = match ticket {
-            Ticket::Intermediate(_) => (Kind::Prompt, &mut outbox.stats.entries_forwarded),
-            _ => (Kind::Answers, &mut outbox.stats.entries_merged),
-        };
-        *count += slots.len() as u64;
-        wire::send_answer(outbox, (from, kind), (ticket, is_slow), values);
-        if cost > 0 {
-            outbox.give_credit(from, cost);
-            self.held_bytes -= cost;
+        match ticket {
+            Ticket::Intermediate(_) => outbox.stats.entries_forwarded += slots.len() as u64,
+            _ => outbox.stats.entries_merged += slots.len() as u64,
         }
+        self.held_bytes -= request.cost;
+        request.reply(context, outbox, values);
         Ok(slots.len())
     }
 

@@ -55,9 +55,13 @@ impl Open {
         if slots == 0 {
             return;
         } else if context.is_near(context.routes.tiling.place(part.position).0) {
-            Record::Request(Ticket::Source(number), part).send(outbox, (answerer, Kind::Requests), set);
+            Record::Request(Ticket::Source(number), part, answerer).send(
+                outbox,
+                (answerer, Kind::Requests),
+                set,
+            );
         } else {
-            let to = (context.topology().aggregator(context.host, answerer), Kind::Prompt);
+            let to = (context.topology().gateways(context.host, answerer)[0], Kind::Prompt);
             Record::Wish { number, part, answerer, is_streamed }.send(outbox, to, set);
         }
         outbox.stats.entries_combined += slots as u64;
@@ -117,7 +121,8 @@ impl Asker {
             return Err(Malformed("a staged entry lies in no block"));
         }
         let mut tiles = Vec::from_iter(spans.chunk_by(|a, b| a.position == b.position).map(|spans| {
-            let extents = spans.iter().map(|span| span.extent).collect();
+            // Reading a page fetches as much of the next, so the one that is not full comes last.
+            let extents = spans.iter().rev().map(|span| span.extent).collect();
             Tile { turn: turn_of(context, spans[0].position), until, extents, read: 0 }
         }));
         tiles.sort_unstable_by_key(|tile| tile.turn);
@@ -142,11 +147,11 @@ impl Asker {
             find_ways(context, tile.turn.position, &mut self.ways);
             let is_listed = self.ways.iter().all(|&(part, _)| wire::is_few(part, most));
             while !is_listed && tile.read < tile.extents.len() && effort < 2 * QUANTUM {
-                stager.prefetch(&tile.extents[tile.read + 1..]);
+                let next = stager.start_of(&tile.extents[tile.read + 1..]);
                 let entries = stager.entries(tile.extents[tile.read]);
                 at_full_speed(
                     #[inline(always)]
-                    || mark(&mut self.bits, entries),
+                    || mark(&mut self.bits, entries, next),
                 );
                 (tile.read, effort) = (tile.read + 1, effort + entries.len());
             }
@@ -280,8 +285,8 @@ impl Asker {
             while tile.read < tile.extents.len() && effort < 2 * QUANTUM {
                 let extent = tile.extents[tile.read];
                 (tile.read, effort) = (tile.read + 1, effort + 16 + extent.len as usize);
-                stager.prefetch(&tile.extents[tile.read..]);
-                stager.answer(extent, (&self.ranks, &self.values), output);
+                let next = stager.start_of(&tile.extents[tile.read..]);
+                stager.answer((extent, next), (&self.ranks, &self.values), output);
             }
             if tile.read == tile.extents.len() {
                 self.cost -= *cost;
@@ -321,14 +326,14 @@ fn find_ways(context: &Context, start: u64, ways: &mut Vec<(Part, Rank)>) {
     }
 }
 
-/// Sets the bits of the entries' slots. Shared memory is never trusted with an index, not even our own.
+/// Sets the bits of the entries' slots, and fetches the `next`. Shared memory is never trusted with an index, not even our own.
 #[inline(always)]
-fn mark(bits: &mut [u64], entries: &[Entry]) {
+fn mark(bits: &mut [u64], entries: &[Entry], next: *const Entry) {
     let mask = bits.len() - 1;
     let mut set = |&Entry { slot, .. }: &Entry| bits[usize::from(slot / 64) & mask] |= 1 << (slot % 64);
     let (lines, rest) = entries.as_chunks::<6>();
-    for line in lines {
-        prefetch(line.as_ptr(), 192);
+    for (nth, line) in lines.iter().enumerate() {
+        prefetch(next, 6 * nth);
         line.iter().for_each(&mut set);
     }
     rest.iter().for_each(set);

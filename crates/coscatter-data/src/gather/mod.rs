@@ -176,14 +176,14 @@ impl Gather {
         }
         while !records.is_empty() {
             let (mut record, mut data, bytes) = take_record::<Record>(&mut records)?;
-            if let Record::Tagged { number, part, is_coded, is_new } = record {
+            if let Record::Tagged { number, part, answerer, is_coded, is_new } = record {
                 let (key, dictionary) =
-                    ((part.position, [from, context.me()], is_coded), &mut tools.outbox.dictionary);
+                    ((part.position, [from, answerer], is_coded), &mut tools.outbox.dictionary);
                 match is_new {
                     true => _ = dictionary.keep_set(key, &data),
                     false => data = dictionary.known_set(key)?,
                 }
-                record = Record::Request(Ticket::Aggregator(number), part);
+                record = Record::Request(Ticket::Aggregator(number), part, answerer);
             }
             match record {
                 Record::Wish { number, part, answerer, is_streamed } if is_near => {
@@ -191,11 +191,12 @@ impl Gather {
                     self.aggregator.wish(context, (from, number), asked, &data)?
                 }
                 Record::Closed(until) if is_near => self.aggregator.close(context, from, until),
-                Record::Request(ticket, part)
+                Record::Request(ticket, part, answerer)
                     if is_under_credit != matches!(ticket, Ticket::Intermediate(_)) =>
                 {
                     let cost = if is_under_credit { bytes + WAITING_RECORD_BYTES } else { 0 };
-                    let request = Request { from, ticket, part: part.checked(context)?, set: data, cost };
+                    let request =
+                        Request { from, ticket, answerer, part: part.checked(context)?, set: data, cost };
                     let block = self.arrays.as_ref().map(|arrays| arrays.block().bytes());
                     self.answerer.requested(context, (tools, block), request)?
                 }
@@ -204,6 +205,9 @@ impl Gather {
                     (Ticket::Source(number), values) => self.asker.answered(number, values)?,
                     (Ticket::Aggregator(number), values) => {
                         self.aggregator.answered(tools, number, &values)?
+                    }
+                    (Ticket::Gateway(number), values) => {
+                        self.answerer.pass_on(context, tools, number, &values)?
                     }
                     (Ticket::Intermediate(number), values) => {
                         self.answerer.fetched(context, tools, number, &values)?

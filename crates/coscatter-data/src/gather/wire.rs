@@ -88,6 +88,7 @@ pub(super) enum Ticket {
     Source(u64),
     Aggregator(u64),
     Intermediate(u64),
+    Gateway(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,12 +97,12 @@ pub(super) enum Record {
     Wish { number: u64, part: Part, answerer: Rank, is_streamed: bool },
     /// Source to aggregator: it has sent all wishes for the tiles whose turns come before this one.
     Closed(Turn),
-    /// To an owner or an intermediate: slots follow.
-    Request(Ticket, Part),
+    /// For that owner or intermediate, which is the receiver or a rank of its host: slots follow.
+    Request(Ticket, Part, Rank),
     /// Their values follow.
     Answer(Ticket),
     /// An aggregator's request, by way of a pattern's dictionary. Its slots follow only if it `is_new`.
-    Tagged { number: u64, part: Part, is_coded: bool, is_new: bool },
+    Tagged { number: u64, part: Part, answerer: Rank, is_coded: bool, is_new: bool },
     /// The next bytes of an answer that is too long for one message.
     Begun(Ticket),
 }

@@ -78,11 +78,11 @@ impl Output {
         Output { radix: Some(radix), runs: vec![Vec::new(); tiles], most_listed, ..Output::default() }
     }
 
-    /// Gives some entries their values from their tile's answer, and frees them once those are in the output.
+    /// Gives some entries their values from their tile's answer, and frees them once those are in the output. It fetches the `next`.
     pub fn put<const BYTES: usize>(
         &mut self,
         pool: &mut Pool,
-        extent: Extent,
+        (extent, next): (Extent, *const Entry),
         (slots, values): (&Ranks, &[u8]),
         output: &mut [u8],
     ) {
@@ -95,7 +95,7 @@ impl Output {
             if reach >> SHIFT < count / SHORTEST_RUN as u64 && self.listed < self.most_listed {
                 return at_full_speed(
                     #[inline(always)]
-                    move || self.list_runs(entries, extent, answer),
+                    move || self.list_runs((entries, next), extent, answer),
                 );
             }
             rest = partition(radix, pool, (extent, last), answer);
@@ -117,7 +117,7 @@ impl Output {
     #[inline(always)]
     fn list_runs<const BYTES: usize>(
         &mut self,
-        entries: &mut [Entry],
+        (entries, next): (&mut [Entry], *const Entry),
         mut extent: Extent,
         answer: Answer<BYTES>,
     ) {
@@ -125,7 +125,7 @@ impl Output {
         while at < entries.len() {
             let (tile, first) = (entries[at].word >> SHIFT, at);
             while let Some(entry) = entries.get_mut(at).filter(|entry| entry.word >> SHIFT == tile) {
-                prefetch(entry, 2 * BATCH);
+                prefetch(next, at);
                 *entry = Entry { slot: entry.word as u16, word: answer.word(entry.slot) };
                 at += 1;
             }
@@ -239,7 +239,7 @@ fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_
             }
             output.put::<4>(
                 &mut pool,
-                page,
+                (page, std::ptr::null()),
                 (&slots, bytemuck::cast_slice(&table)),
                 bytemuck::cast_slice_mut(&mut written),
             );

@@ -12,7 +12,7 @@ use super::passes::Staged;
 use super::pool::Pool;
 use super::sieve::Sieve;
 use super::{Kept, Partitioner, SourceReport};
-use crate::combine::{Accumulator, Entry, Ranks};
+use crate::combine::{Entry, Ranks};
 use crate::flow::conditions::Conditions;
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
@@ -21,6 +21,8 @@ use crate::plan::Sampler;
 use coscatter_base::{Gathering, Input, Policy, Round, Stats, Values, Writes};
 use coscatter_os::Region;
 use std::sync::Arc;
+
+const FETCHED_ENTRIES: usize = 1024;
 
 pub(crate) struct Stager {
     round: Round,
@@ -169,16 +171,27 @@ impl Stager {
         self.pool.entries(extent)
     }
 
-    /// Starts to fetch the first of some extents.
-    pub fn prefetch(&mut self, extents: &[Extent]) {
-        extents.first().inspect(|&&extent| Accumulator::prefetch(self.pool.entries(extent)));
+    /// Starts to fetch the first entries of some extents.
+    pub fn prefetch(&self, extents: &[Extent]) {
+        let count = FETCHED_ENTRIES.div_ceil(self.pool.page_entries() as usize);
+        extents.iter().take(count).for_each(|&extent| self.pool.prefetch_all(extent));
+    }
+
+    /// Where they begin, for a loop that fetches them as it goes.
+    pub fn start_of(&mut self, extents: &[Extent]) -> *const Entry {
+        self.pool.entries(extents.first().copied().unwrap_or(Extent::EMPTY)).as_ptr()
     }
 
     /// Gives some entries their values from their tile's slots and answer, and frees them.
-    pub fn answer(&mut self, extent: Extent, answer: (&Ranks, &[u8]), output: &mut [u8]) {
+    pub fn answer(
+        &mut self,
+        (extent, next): (Extent, *const Entry),
+        answer: (&Ranks, &[u8]),
+        output: &mut [u8],
+    ) {
         let put = if self.value_bytes == 8 { Output::put::<8> } else { Output::put::<4> };
         self.pool.pattern_version(extent);
-        put(&mut self.output, &mut self.pool, extent, answer, output);
+        put(&mut self.output, &mut self.pool, (extent, next), answer, output);
     }
 
     /// Whether all that it has staged is in the output.

@@ -190,6 +190,19 @@ fn a_tiny_gather_keeps_to_the_rails_and_is_silent_towards_ranks_that_it_needs_no
 }
 
 #[test]
+fn among_many_hosts_a_gather_takes_one_connection_for_each_pair_and_never_jams() {
+    for seed in 0..24 {
+        let hosts: [fn(u32) -> u32; 2] = [|rank| rank / 2, |rank| rank % 33];
+        let job = Job { ranks: 70, host: hosts[seed as usize % 2], ..any_job(seed, &[|_| 5, |_| 3000]) };
+        job.run();
+    }
+    let mut running = Job { ranks: 66, reads: |_| 3000, policy: Policy::Direct, ..USUAL }.start();
+    running.settle(&mut |_, _| {}).unwrap();
+    assert_eq!(running.pairs.len(), 33 * 32);
+    running.finish();
+}
+
+#[test]
 fn the_budget_is_kept_whoever_lags_when_all_read_one_block_many_times_the_pool() {
     let hosts: [fn(u32) -> u32; 3] = [USUAL.host, |rank| rank / 12, |rank| rank];
     for seed in 0..9 {
