@@ -89,7 +89,7 @@ pub(super) struct Asker {
     ways: Vec<(Part, Rank)>,
     /// The slots and the values of the first answered tile.
     ranks: Box<Ranks>,
-    values: Bytes,
+    values: Vec<u8>,
 }
 
 impl Asker {
@@ -108,7 +108,7 @@ impl Asker {
             bits: vec![0; context.routes.tiling.slots() / 64],
             ways: Vec::new(),
             ranks: bytemuck::zeroed_box(),
-            values: Bytes::new(),
+            values: Vec::new(),
         }
     }
 
@@ -270,12 +270,11 @@ impl Asker {
         {
             stager.prefetch(&tile.extents[tile.read..]);
             if !parts.is_empty() {
-                let answers =
-                    parts.drain(..).map(|(count, it)| tools.answers.values(&it.unwrap_or_default(), count));
-                let mut values = answers.collect::<Result<Vec<_>, _>>()?;
-                self.values = if values.len() == 1 { values.remove(0) } else { values.concat().into() };
-                // They have waited in a queue, and are read in no order.
-                (0..self.values.len()).step_by(64).for_each(|at| prefetch(self.values.as_ptr(), at));
+                // They are read in no order, and a copy is the quickest way into the cache.
+                self.values.clear();
+                for (count, answer) in parts.drain(..) {
+                    self.values.extend_from_slice(&tools.answers.values(&answer.unwrap_or_default(), count)?);
+                }
                 self.ranks.bits[..bits.len()].copy_from_slice(bits);
                 at_full_speed(
                     #[inline(always)]

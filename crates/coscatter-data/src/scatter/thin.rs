@@ -16,16 +16,42 @@ const CROWDED_ENTRIES: usize = 32;
 const SLOTS_A_THIN_ENTRY: usize = 512;
 /// A leaf is sorted in the second-level cache.
 const MOST_LEAF_WRITES: usize = 32 << 10;
+/// The heap gives a longer list back to the kernel, so each would take fresh pages.
+const MOST_LISTED_WRITES: usize = 1 << 10;
+
+#[derive(Default)]
+struct Leaf {
+    lists: Vec<Vec<Write>>,
+    len: usize,
+}
+
+impl Leaf {
+    fn extend(&mut self, writes: &[Write]) {
+        self.len += writes.len();
+        match self.lists.last_mut().filter(|last| last.len() + writes.len() <= MOST_LISTED_WRITES) {
+            Some(last) => last.extend_from_slice(writes),
+            None => self.lists.extend(writes.chunks(MOST_LISTED_WRITES).map(Vec::from)),
+        }
+    }
+
+    /// Moves all its writes into `joined`.
+    fn take<'a>(&mut self, joined: &'a mut Vec<Write>) -> &'a [Write] {
+        joined.clear();
+        std::mem::take(self).lists.iter().for_each(|list| joined.extend_from_slice(list));
+        joined
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Thin {
     /// By the first offset that each may hold.
-    leaves: BTreeMap<u64, Vec<Write>>,
+    leaves: BTreeMap<u64, Leaf>,
     /// The leaf that is being finished, in order, and how much of it has been taken.
     sorted: Vec<Write>,
     taken: usize,
-    leaf_bytes: usize,
+    writes: usize,
     sort: BucketSort,
+    joined: Vec<Write>,
 }
 
 /// A tile with so many entries is not thin.
@@ -46,26 +72,28 @@ impl Thin {
         while let Some(&(offset, _)) = writes.first() {
             let end = self.leaves.range(offset + 1..).next().map_or(u64::MAX, |(&next, _)| next);
             let (&start, leaf) = self.leaves.range_mut(..=offset).next_back().expect("its sweep has one");
-            let (before, count) =
-                (leaf.capacity(), writes.iter().take_while(|it| (start..end).contains(&it.0)).count());
-            leaf.extend_from_slice(&writes[..count]);
-            writes = &writes[count..];
-            let mut upper = Vec::new();
-            if leaf.len() >= most {
-                let (shift, sorted) = (tiling.shift(), self.sort.sort(leaf, tiling.shift()));
-                leaf.clear();
-                for tile in sorted.chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
-                    let kept = if leaf.len() < most / 2 { &mut *leaf } else { &mut upper };
-                    if tile.len() < crowd(tiling) { kept } else { &mut crowded }.extend_from_slice(tile);
+            let count = writes.iter().take_while(|it| (start..end).contains(&it.0)).count();
+            leaf.extend(&writes[..count]);
+            (writes, self.writes) = (&writes[count..], self.writes + count);
+            if leaf.len >= most {
+                let (shift, mut upper) = (tiling.shift(), Leaf::default());
+                for tile in self
+                    .sort
+                    .sort(leaf.take(&mut self.joined), shift)
+                    .chunk_by(|a, b| a.0 >> shift == b.0 >> shift)
+                {
+                    match (tile.len() < crowd(tiling), leaf.len < most / 2) {
+                        (true, true) => leaf.extend(tile),
+                        (true, false) => upper.extend(tile),
+                        (false, _) => crowded.extend_from_slice(tile),
+                    }
                 }
-                leaf.shrink_to(most);
-            }
-            self.leaf_bytes += (leaf.capacity() + upper.capacity()) * size_of::<Write>();
-            self.leaf_bytes -= before * size_of::<Write>();
-            if let Some(&(first, _)) = upper.first() {
-                self.leaves.insert(first >> tiling.shift() << tiling.shift(), upper);
+                if let Some(list) = upper.lists.first() {
+                    self.leaves.insert(list[0].0 >> shift << shift, upper);
+                }
             }
         }
+        self.writes -= crowded.len();
         crowded
     }
 
@@ -74,12 +102,10 @@ impl Thin {
         while self.taken == self.sorted.len()
             && let Some(leaf) = self.leaves.first_entry().filter(|leaf| *leaf.key() < end)
         {
-            let leaf = leaf.remove();
-            std::mem::swap(
-                &mut self.sorted,
-                self.sort.sort(&leaf, context.spec.op.operand_entries().ilog2()),
-            );
-            (self.leaf_bytes, self.taken) = (self.leaf_bytes - leaf.capacity() * size_of::<Write>(), 0);
+            let (writes, shift) =
+                (leaf.remove().take(&mut self.joined), context.spec.op.operand_entries().ilog2());
+            std::mem::swap(&mut self.sorted, self.sort.sort(writes, shift));
+            (self.writes, self.taken) = (self.writes - writes.len(), 0);
         }
         &self.sorted[self.taken..]
     }
@@ -93,7 +119,8 @@ impl Thin {
         &rest[..count]
     }
 
+    /// A list may be half empty.
     pub fn bytes(&self) -> usize {
-        self.leaf_bytes
+        2 * self.writes * size_of::<Write>()
     }
 }

@@ -155,14 +155,19 @@ impl Output {
             };
             let ahead = if run.len as usize >= 2 * BATCH { 0 } else { RUNS_AHEAD };
             let later = runs.iter().nth_back(ahead).map(|&it| pool.entries(it).as_ptr());
-            let (last, next_tile) = (tile.len() - 1, tile.as_ptr().wrapping_sub(1 << SHIFT));
-            for (line, at) in pool.entries(run).chunks(LINE).zip((0..).step_by(LINE)) {
-                later.inspect(|&later| prefetch(later, at));
-                prefetch(next_tile, (self.written + at) % (1 << SHIFT));
-                for &Entry { slot, word } in line {
-                    tile[last.min(slot.into())].copy_from_slice(&word.to_ne_bytes()[..BYTES]);
-                }
+            let (next_tile, (lines, rest)) =
+                (tile.as_ptr().wrapping_sub(1 << SHIFT), pool.entries(run).as_chunks::<LINE>());
+            let mut write = |&Entry { slot, word }: &Entry| {
+                tile.get_mut(usize::from(slot))
+                    .into_iter()
+                    .for_each(|value| value.copy_from_slice(&word.to_ne_bytes()[..BYTES]))
+            };
+            for (nth, line) in lines.iter().enumerate() {
+                later.inspect(|&later| prefetch(later, LINE * nth));
+                prefetch(next_tile, (self.written + LINE * nth) % (1 << SHIFT));
+                line.iter().for_each(&mut write);
             }
+            rest.iter().for_each(write);
             self.written += run.len as usize;
             pool.release(run);
         }
