@@ -72,7 +72,10 @@ impl Refiner {
             effort += self.writes.len();
             let (shift, bits) = (tiling.shift(), tiling.sweep_values().next_power_of_two().ilog2());
             let first = u64::from(tiling.sweep(positions.start)) * tiling.sweep_values();
-            if crowd > 0 {
+            // A thin bucket must stand for several tiles and writes, since each write takes twice the bytes.
+            let ranks = tiling.layout().ranks();
+            self.thin.clear();
+            if crowd > 0 && tiles >= 8 * ranks as u64 && self.writes.len() >= 2 * ranks {
                 self.find_thin(tiling, crowd, |(owner, offset)| {
                     u64::from(owner.0) << bits | (offset - first)
                 });
