@@ -71,6 +71,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
 | [own-writes](own-writes.md) | How do a rank's own writes reach its block without the pool, and what does that cost beside a plain loop? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
+| [hashed-keys](hashed-keys.md) | How can a write into 2^62 cells cost little more than sorting it? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [callers-output](callers-output.md) | When is the array that a caller supplies for its block written? |
 | [reads](reads.md) | Why did a long `read` take several times as long as a request and reply in MPI? |
@@ -94,6 +95,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
 | [commit-dropped-only-on-proof](commit-dropped-only-on-proof.md) | When may a recovery go on without a commit that a voter has logged? |
 | [restore](restore.md) | How does a copy of a job become a job, with no guess about its originals? |
+| [gather-by-rank](gather-by-rank.md) | What does a gather on a fast link cost, and when do sets of slots pay? |
 | [gather](gather.md) | How are values read back once for each host, with no hot link, and in the order asked? |
 | [gather-rounds](gather-rounds.md) | How does a bounded log remember rounds that commit and store nothing? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |

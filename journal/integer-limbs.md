@@ -119,3 +119,21 @@ The tests of [exact-sums](exact-sums.md#how-we-know-that-it-is-right) pass uncha
 fit, and hold the three digits to the full rounding. They fail without the carry, and without the doubt.
 A throwaway program also gave the old accumulator and the new the same 20,000 random histories: both float types, all three sets of instructions, limits on planes,
 drifting exponents, cancellation, and partial drains. Every result had the same bits.
+
+## Sparse wide sums, later
+
+A table whose terms do not fit its limbs now lists all of them, while there is at most one for four slots. A radix sort in the limbs' memory orders them, and a slot's only term is its sum.
+The earlier trial of this had left the limbs in use, so that each misfit stopped the kernel and each term read its slot.
+
+| 200 binades, on a busy machine | before | after |
+|---|--:|--:|
+| 0.05 writes a slot: add and round, a write (7.5 before limbs) | 40 | 15 |
+| a whole round, `4x2 wide-values 1e6 8e7`, a write: least and median of four (the release: 138, 357) | 182, 197 | 110, 114 |
+| dense: round, a slot, with the highest digits found in a loop of their own, so that the rest vectorises | 13 | 8 |
+| dense: add, a write, with digits fetched 32 ahead in place of a batch at once | 4.2 | 4.3 |
+
+Finding single terms by two bitmaps, with no sort, took 18 ns, and 73 to drain: it still read each term's limbs.
+
+The stored copy was looked at again, and left. It costs 17 ns a cell here: 5 to extract and encode, 5 in the store's thread, and 7 in TCP, copies and checksums.
+Plain values would save the first 5, and add 2 by their 23% more bytes: 3% of a step (calculated). On 64 real hosts the mean rank waited 0.01 s for its seals, and none over 0.04.
+The 0.4 to 0.7 s of *committing* there come after the seals, while the last host finishes and the votes travel.

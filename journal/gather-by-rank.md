@@ -1,0 +1,47 @@
+# A gather finds its values by rank, and takes the gateways
+
+**Decision.** Sets of slots stay, as in [gather](gather.md). Nobody spreads an answer into a table any more: a slot's rank in the bitmap is its place in the answer.
+A tile whose list of slots is shorter than its bitmap is not made distinct at all, unless a slow link repays that. Requests take a scatter's connections.
+
+| option | outcome |
+|---|---|
+| **ranks in place of tables** | listing, picking and spreading fell from 5.9 ns an index to 3.3 |
+| **a copy of the answer before it is read** | 2.9 ns to 2.0 in the loop that reads it. A burst of prefetches gained nothing |
+| **short lists as they lie** | 793 ns to 497 at 20 indices a tile, and 77 to 68 at 650 |
+| **gateways** | from 33 hosts on, fewer connections: one for each pair of hosts of two ranks. Counted, not timed |
+| no sets on any fast link | not built. At `8x4 calm` twice the bytes would cross TCP, and an owner would read its block four times as often: about what the sets now cost (calculated) |
+| two walks over the indices, with 2 bytes staged for each | not built. It would save 2 to 4 ns of 28 (calculated), and needs a source of its own, with windows, patterns and vast arrays |
+| the aggregator writes into its neighbours' pages | not built. It would save about 6 ns, but a paused rank could wake and spoil a later round |
+| a window of 30K to 100K slots, to stay in the cache | 10 to 30% slower than 400K with 32 ranks, and no quicker with 8 |
+
+All times are from a busy Zen 5 with AVX2, on which equal runs differed by a third, through C, and bare.
+
+## Where the time goes
+
+`calm`, 5e6 indices a rank into 3.2e7 cells. With 32 ranks on 8 cores, a rank took 36 ns an index before, and 28 after if its link counted as fast.
+It often did not: a gather sends under 5 bytes an index, which looked like a slow link, and coding then cost 4 ns or more. A profile of `4x2`, afterwards:
+
+| stage | ns | bytes to or from memory (calculated) |
+|---|--:|--:|
+| read, sample, locate | 1.7 | 8 |
+| partition | 2.6 | 10 |
+| mark | 0.9 | 10 |
+| list and pick, at owner and aggregator | 3.7 | 25 |
+| copies and checksums, through TCP and rings | 2.7 | up to 70 |
+| kernel, without fresh pages | 4 | |
+| values over entries | 2.0 | 20 |
+| fill the output | 2.3 | 26 |
+| waiting | 3.3 | |
+
+No stage has over a sixth, and those of the source run at about the 0.1 ns a byte that memory gave a core here. The roofline is about 7 ns: 8 bytes of index, 8 of output,
+a 2-byte slot and a value each written and read once, the owner's reading, and TCP. Only the two walks and the shared pages together would come near it.
+
+## Gateways
+
+The asker's aggregator is now the scatter's gateway. The far end answers for itself first, and hands on the rest, for 256 KiB of answers at a time.
+What it hands on never waits behind anything that is handed on, so two neighbours can't wait for each other. An intermediate still asks its owner directly.
+
+## Wrong guesses
+
+- **That sets were most of the cost.** They were a sixth.
+- **That 600 prefetches in a row would bring an answer into the cache.** The loads still took 1.7 ns an index. Presumably the processor drops what it has no room for.
