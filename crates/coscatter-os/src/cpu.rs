@@ -106,6 +106,18 @@ pub fn prefetch<T>(start: *const T, at: usize) {
     let _ = address;
 }
 
+/// Like [`prefetch`], for a line that is needed so much later that it should wait in the second-level cache.
+#[inline(always)]
+pub fn prefetch_far<T>(start: *const T, at: usize) {
+    let address = start.wrapping_add(at);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as in `prefetch`.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
+}
+
 /// Fetches the part of an input that will be read a little after `now`. The processor's own guesses stop at each page.
 ///
 /// The hint says that it is read only once, so that it does not push the reader's own buffers out of the outer caches.

@@ -8,19 +8,37 @@ use super::ranks::Ranks;
 use super::run::{Entry, Run};
 use super::table::NoMemory;
 use super::touched::ones;
-use coscatter_os::cpu::{at_full_speed, prefetch};
+use coscatter_os::cpu::{at_full_speed, prefetch_far};
+
+impl Ranks {
+    /// Inserts the slots of up to eight entries. Gives a bit for each that the set had already.
+    #[inline(always)]
+    fn insert_all(&mut self, entries: &[Entry], mask: u16) -> u8 {
+        let mut flags = 0;
+        for (at, entry) in entries.iter().enumerate() {
+            flags |= u8::from(self.insert(entry.slot & mask)) << at;
+        }
+        flags
+    }
+
+    /// Puts entries at the ranks of their slots, from the last to the first.
+    #[inline(always)]
+    fn place_all(&self, entries: &[Entry], mask: u16, (slots, words): (&mut [u32], &mut [u64])) {
+        for &Entry { slot, word } in entries.iter().rev() {
+            let rank = self.rank(slot & mask);
+            (slots[rank], words[rank]) = (u32::from(slot & mask), word);
+        }
+    }
+}
 
 /// Entries are [added](Self::add), [sorted](Self::sort), [merged](Self::merge) if some repeat, and [drained](Self::drain).
 pub(crate) struct Sorter {
     /// The slots written, and the ranks of those that were written again.
     sets: Box<[Ranks; 2]>,
     slots: usize,
-    /// Both lists are longer than their counts, so that a loop stores first and decides afterwards.
     entries: Vec<Entry>,
-    count: usize,
-    /// The places of the entries that were not their slot's first.
-    repeats: Vec<u16>,
-    repeat_count: usize,
+    /// A bit for each entry that is not its slot's first.
+    repeats: Vec<u64>,
     sorted: Run,
     /// How many of its main entries and its extras have been drained.
     drained: [usize; 2],
@@ -36,85 +54,68 @@ impl Sorter {
         assert!(slots.is_power_of_two() && slots <= 1 << u16::BITS, "a tile of {slots} slots");
         let (entries, repeats, sorted, drained, repeated, terms, merged) = Default::default();
         let sets = bytemuck::zeroed_box();
-        Sorter {
-            sets,
-            slots,
-            entries,
-            count: 0,
-            repeats,
-            repeat_count: 0,
-            sorted,
-            drained,
-            repeated,
-            terms,
-            merged,
-        }
+        Sorter { sets, slots, entries, repeats, sorted, drained, repeated, terms, merged }
     }
 
     /// The entries that have been added, and not yet sorted.
     pub fn entries(&self) -> &[Entry] {
-        &self.entries[..self.count]
+        &self.entries
     }
 
     /// Forgets those.
     pub fn clear(&mut self) {
-        self.sets[0].bits[..self.slots.div_ceil(64)].fill(0);
-        self.count = 0;
+        self.entries.clear();
     }
 
-    /// Takes entries, up to 2^16 in all, and meanwhile fetches as many from `later` on.
+    /// Takes entries, up to 2^16 in all.
     ///
     /// Each is read once, and its slot taken modulo the tile's. So they may lie in shared memory.
-    pub fn add(&mut self, entries: &[Entry], later: *const Entry) {
-        let (first, end, mask) = (self.count, self.count + entries.len(), (self.slots - 1) as u16);
+    pub fn add(&mut self, entries: &[Entry]) {
+        let end = self.entries.len() + entries.len();
         assert!(end <= 1 << u16::BITS, "{end} entries to sort");
-        if self.entries.len() < end {
-            self.entries.resize(end.next_power_of_two(), Entry::default());
-            self.repeats.resize(end.next_power_of_two(), 0);
-        }
-        let (seen, copies, repeats) =
-            (&mut self.sets[0], &mut self.entries[first..end], &mut self.repeats[..]);
-        let mut count = if first == 0 { 0 } else { self.repeat_count };
-        self.count = end;
-        self.repeat_count = at_full_speed(
-            #[inline(always)]
-            move || {
-                copies.copy_from_slice(entries);
-                let mut mark = |at: usize, entry: &Entry| {
-                    repeats[count] = (first + at) as u16;
-                    count += usize::from(seen.insert(entry.slot & mask));
-                };
-                let (lines, rest) = copies.as_chunks::<6>();
-                for (nth, line) in lines.iter().enumerate() {
-                    prefetch(later, 6 * nth);
-                    line.iter().enumerate().for_each(|(at, entry)| mark(6 * nth + at, entry));
-                }
-                rest.iter().enumerate().for_each(|(at, entry)| mark(6 * lines.len() + at, entry));
-                count
-            },
-        );
+        self.entries.reserve_exact(end.next_power_of_two() - self.entries.len());
+        self.entries.extend_from_slice(entries);
     }
 
     /// Sorts each slot's first entry. Says how many slots have more, which must then be merged.
-    pub fn sort(&mut self) -> usize {
+    ///
+    /// Meanwhile it fetches the `later` pages, which are sorted next.
+    pub fn sort<'a>(&mut self, mut later: impl Iterator<Item = &'a [Entry]>) -> usize {
         let ([seen, again], Run { slots, words, .. }) = (&mut *self.sets, &mut self.sorted);
-        let (entries, repeats) = (&self.entries[..self.count], &self.repeats[..self.repeat_count]);
+        let (entries, repeats) = (&self.entries[..], &mut self.repeats);
         let (repeated, terms, end, mask) =
             (&mut self.repeated, &mut self.terms, self.slots, (self.slots - 1) as u16);
         at_full_speed(
             #[inline(always)]
             move || {
+                // A list of the repeats would make the place of each store wait for the bitmap.
+                repeats.clear();
+                repeats.resize(entries.len() / 64 + 1, 0);
+                let (flags, (eights, rest)) =
+                    (bytemuck::cast_slice_mut::<_, u8>(repeats), entries.as_chunks::<8>());
+                for (flags, eight) in flags.iter_mut().zip(eights) {
+                    *flags = seen.insert_all(eight, mask);
+                }
+                flags[eights.len()] = seen.insert_all(rest, mask);
                 let count = seen.count(end);
                 slots.resize(count, 0);
                 words.resize(count, 0);
                 let (slots, words) = (&mut slots[..count], &mut words[..count]);
                 // From the back, so that each slot is left with its first word.
-                for &Entry { slot, word } in entries.iter().rev() {
-                    let rank = seen.rank(slot & mask);
-                    (slots[rank], words[rank]) = (u32::from(slot & mask), word);
+                let ((rest, lines), mut ahead) = (entries.as_rchunks::<6>(), &[][..]);
+                for line in lines.iter().rev() {
+                    if ahead.is_empty() {
+                        ahead = later.next().unwrap_or(entries);
+                    }
+                    prefetch_far(ahead.as_ptr(), 0);
+                    ahead = &ahead[ahead.len().min(6)..];
+                    seen.place_all(line, mask, (slots, words));
                 }
+                seen.place_all(rest, mask, (slots, words));
                 terms.clear();
-                terms.extend(repeats.iter().map(|&at| entries[usize::from(at)]));
+                for (nth, &bits) in repeats.iter().enumerate() {
+                    ones(u64::from_le(bits)).for_each(|bit| terms.push(entries[64 * nth + bit]));
+                }
                 for term in terms.iter_mut() {
                     term.slot = seen.rank(term.slot & mask) as u16;
                     again.insert(term.slot);
@@ -131,6 +132,7 @@ impl Sorter {
             },
         );
         self.clear();
+        self.sets[0].bits[..self.slots.div_ceil(64)].fill(0);
         self.sorted.extra_slots.clear();
         self.sorted.extra_words.clear();
         self.drained = [0; 2];
@@ -199,8 +201,8 @@ fn a_sorter_gives_the_runs_that_a_table_does_under_every_operation_and_in_record
             // Slots count modulo the tile's.
             let entry = |n| Entry { slot: (slot(n) + SLOTS * (n % 3)) as u16, word: word(!n as u64) };
             let entries = Vec::from_iter((0..count).map(entry));
-            entries.chunks(250).for_each(|page| sorter.add(page, page.as_ptr()));
-            let repeated = sorter.sort();
+            entries.chunks(250).for_each(|page| sorter.add(page));
+            let repeated = sorter.sort(entries.chunks(250));
             if repeated > 0 {
                 sorter.merge(&mut new(repeated.next_power_of_two().max(64)).unwrap(), operand).unwrap();
             }

@@ -81,8 +81,8 @@ impl Feed {
     /// Moves on to the next span that has come.
     fn advance(&mut self, context: &Context) -> Result<(), Malformed> {
         let last = self.head.take().map(|(turn, _)| turn);
-        while let Some((handoff, spans)) = self.lists.front_mut() {
-            self.reading = Some(*handoff);
+        while let Some(&mut (handoff, ref mut spans)) = self.lists.front_mut() {
+            self.reading = Some(handoff);
             let Some(bytes) = spans.get(..size_of::<Span>()) else {
                 self.read_until = if handoff.is_last { handoff.until } else { self.read_until };
                 self.lists.pop_front();
@@ -90,8 +90,7 @@ impl Feed {
             };
             let Span { position, extent } = bytemuck::pod_read_unaligned(bytes);
             spans.advance(size_of::<Span>());
-            let room = self.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
-            if extent.len == 0 || extent.start as usize + extent.len as usize > room {
+            if !self.holds(extent) {
                 return Err(Malformed("a span lies outside its pool"));
             }
             context.check_whole(extent.len as usize)?;
@@ -105,20 +104,26 @@ impl Feed {
         Ok(())
     }
 
-    /// The entries of its head, or of a part of an earlier head.
+    /// Whether these are some entries of its source's pool.
+    fn holds(&self, Extent { start, len }: Extent) -> bool {
+        let room = self.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
+        len > 0 && start as usize + len as usize <= room
+    }
+
+    /// Entries that it [`holds`](Self::holds).
     fn entries(&self, Extent { start, len }: Extent) -> &[Entry] {
         let pool = self.pool.as_ref().expect("the extent was checked against it");
-        // SAFETY: `advance` has checked the extent against this mapping, which is never replaced and cannot shrink.
+        // SAFETY: the extent has been checked against this mapping, which is never replaced and cannot shrink.
         // Any bytes are entries. Should they change while we read, no index is taken from them unmasked.
         unsafe { std::slice::from_raw_parts(pool.as_ptr().cast::<Entry>().add(start as usize), len as usize) }
     }
 
-    /// The lengths of the spans that it has next for `turn`.
-    fn lengths(&self, turn: Turn) -> impl Iterator<Item = usize> {
+    /// The spans that it has next for `turn`.
+    fn extents(&self, turn: Turn) -> impl Iterator<Item = Extent> {
         let head = self.head.map(|(turn, extent)| Span { position: turn.position, extent });
         let lists = self.lists.iter().flat_map(|(_, spans)| spans.chunks_exact(size_of::<Span>()));
         let spans = head.into_iter().chain(lists.map(bytemuck::pod_read_unaligned));
-        spans.take_while(move |span| span.position == turn.position).map(|span| span.extent.len as usize)
+        spans.take_while(move |span| span.position == turn.position).map(|span| span.extent)
     }
 }
 
@@ -198,8 +203,8 @@ impl Inbox {
     /// How many entries [`take`](Self::take) can give for `turn`, up to `most`.
     pub fn count(&self, turn: Turn, most: usize) -> usize {
         let mut count = 0;
-        for length in self.feeds.iter().filter(|feed| feed.is_at(turn)).flat_map(|feed| feed.lengths(turn)) {
-            count += length;
+        for extent in self.feeds.iter().filter(|feed| feed.is_at(turn)).flat_map(|feed| feed.extents(turn)) {
+            count += extent.len as usize;
             if count >= most {
                 break;
             }
@@ -221,17 +226,6 @@ impl Inbox {
         turn: Turn,
         most: usize,
     ) -> Result<Option<&[Entry]>, Malformed> {
-        let taken = self.take_and_peek(context, turn, most)?;
-        Ok(taken.inspect(|[_, next]| Accumulator::prefetch(next)).map(|[entries, _]| entries))
-    }
-
-    /// The same, with the entries that are likely to be taken next, for a reader who fetches them as it goes.
-    pub fn take_and_peek(
-        &mut self,
-        context: &Context,
-        turn: Turn,
-        most: usize,
-    ) -> Result<Option<[&[Entry]; 2]>, Malformed> {
         let Some(local_rank) = self.next_feed(turn) else { return Ok(None) };
         let feed = &mut self.feeds[local_rank];
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
@@ -243,8 +237,16 @@ impl Inbox {
         }
         self.local_rank = local_rank;
         let next = &self.feeds[self.next_feed(turn).unwrap_or(local_rank)];
-        let next = next.head.map_or(&[][..], |(_, extent)| next.entries(extent));
-        Ok(Some([self.feeds[local_rank].entries(extent), next]))
+        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
+        Ok(Some(self.feeds[local_rank].entries(extent)))
+    }
+
+    /// What each source has for its next bucket, for a reader who fetches that ahead.
+    pub fn next_entries(&self) -> impl Iterator<Item = &[Entry]> {
+        self.feeds.iter().flat_map(|feed| {
+            let extents = feed.head.into_iter().flat_map(|(turn, _)| feed.extents(turn));
+            extents.filter(|&it| feed.holds(it)).map(|it| feed.entries(it))
+        })
     }
 
     fn bytes(&self) -> usize {

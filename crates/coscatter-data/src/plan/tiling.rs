@@ -132,6 +132,15 @@ impl Tiling {
         self.positions(&(0..self.sweeps())).end <= u32::MAX.into()
     }
 
+    /// If blocks are equal and have several cells: how many, and the first 32 bits of the reciprocal.
+    ///
+    /// That is rounded up, which makes the quotient of any number of 31 bits exact (Granlund and Montgomery, 1994).
+    #[inline]
+    pub fn short_divisor(&self) -> Option<(u32, u32)> {
+        let Owners::Divided { block: block @ 2.., reciprocal, .. } = self.owners else { return None };
+        Some((block, if block.is_power_of_two() { 1 << 31 } else { reciprocal + 1 }))
+    }
+
     /// Gives each component of each cell its position. The cells must lie in the layout.
     #[inline(always)]
     pub fn locate<L: Lane>(&self, cells: &[L], positions: &mut [L]) {

@@ -39,7 +39,7 @@ pub(super) struct Onlookers<'a, 'b> {
 /// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
 #[repr(C, align(64))]
 pub(super) struct Batch {
-    cells: [u64; BATCH],
+    cells: [u64; 2 * BATCH],
     positions: [u64; MOST_COMPONENTS],
     words: [u64; MOST_COMPONENTS],
     /// Where the entries that passed the filter were among the values read.
@@ -75,21 +75,15 @@ impl Batch {
         (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
         Onlookers { checksum, observer, sieve }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
-        let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
-        // A power of two leaves the vector loops no remainders.
-        let count = (BATCH >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
-        let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..count];
-        number(layout, (writes, first), cells, &mut self.words[..count])?;
-        let range = first * components..(first + count) * components;
-        let values = if sieve.is_some() { writes.values } else { part(writes.values, range.clone()) };
-        if let Some(checksum) = checksum {
-            checksum.add(cast_slice(cells), values.bytes());
-        }
+        let components = tiling.layout().components() as usize;
+        let count = self.locate::<L>((writes, first), (tiling, window.is_some()), checksum.as_deref_mut())?;
+        let (cells, range) =
+            (&cast_slice::<_, L>(&self.cells)[..count], first * components..(first + count) * components);
+        let (values, positions) =
+            (part(writes.values, range.clone()), &mut cast_slice_mut(&mut self.positions)[..range.len()]);
         if let Some(Observer { sampler: Some(sampler), .. }) = observer {
             sampler.add_all(cells);
         }
-        let positions = &mut cast_slice_mut(&mut self.positions)[..range.len()];
-        tiling.locate(cells, positions);
         let (all, mut window) = (0..L::truncate(u64::MAX).into(), window);
         if let Some(sieve) = sieve
             && sieve.take(first, cells, positions)
@@ -125,6 +119,40 @@ impl Batch {
         if places.is_some() {
             widen(values, places, words);
         }
+        Ok(count)
+    }
+
+    /// Checks and hashes some writes from `first` on, and notes their cells and positions. Says how many.
+    #[inline(always)]
+    fn locate<L: Lane>(
+        &mut self,
+        (writes, first): (&Writes, usize),
+        (tiling, is_filtered): (&Tiling, bool),
+        mut checksum: Option<&mut Checksum>,
+    ) -> Result<usize, BadInput> {
+        let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
+        let mut count = layout.count(writes.cells) - first;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(flat) = super::x86::Flat::of(writes, tiling).filter(|_| size_of::<L>() == 4) {
+            let odd = checksum.as_ref().map_or(0, |it| it.rest_of_group());
+            let most = if odd > 0 { 0 } else { count.min(if is_filtered { 4 * BATCH } else { 2 * BATCH }) };
+            let to = (&mut cast_slice_mut(&mut self.cells)[..most], cast_slice_mut(&mut self.positions));
+            match flat.read(first, checksum.as_deref_mut(), to) {
+                0 if odd > 0 => count = count.min(odd),
+                0 => {}
+                read => return Ok(read),
+            }
+        }
+        // A power of two leaves the vector loops no remainders.
+        count = count.min((BATCH >> components.ilog2()).max(1));
+        let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..count];
+        number(layout, (writes, first), cells, &mut self.words[..count])?;
+        let values = part(writes.values, first * components..(first + count) * components).bytes();
+        cpu::prefetch_ahead(values.as_chunks::<8>().0, 0..values.len() / 8);
+        if let Some(checksum) = &mut checksum {
+            checksum.add(cast_slice(cells), values);
+        }
+        tiling.locate(cells, cast_slice_mut(&mut self.positions));
         Ok(count)
     }
 
@@ -169,13 +197,12 @@ fn number<L: Lane>(
     Ok(())
 }
 
-/// Some of the values. It starts to fetch later ones.
+/// Some of the values. A gather has none.
 #[inline(always)]
 fn part(values: Values, range: Range<usize>) -> Values {
     #[inline(always)]
     fn of<T: Element>(all: &[T], range: Range<usize>) -> Values<'_> {
-        cpu::prefetch_ahead(all, range.clone());
-        T::values(&all[range])
+        T::values(if all.is_empty() { all } else { &all[range] })
     }
     match values {
         Values::F32(all) => of(all, range),

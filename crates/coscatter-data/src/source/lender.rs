@@ -4,6 +4,7 @@
 //!
 //! Invariant: no more than a window of spans has been sent to a stage and not been returned.
 
+use super::pool::Pool;
 use crate::flow::context::Context;
 use crate::flow::message::{Extent, Handoff, Message, Span, Stage, begin_record};
 use crate::flow::outbox::Outbox;
@@ -12,6 +13,8 @@ use std::collections::VecDeque;
 
 /// The spans in one list, so that a message passes a ring in one piece.
 const MOST_SPANS: usize = 4096;
+/// A page's account has left the cache when it comes back, so it is fetched so many spans earlier.
+const SPANS_AHEAD: usize = 16;
 
 /// The spans of a lot that have not been sent, with the sweep before which that lot closes all.
 type Unsent = (VecDeque<Span>, u32);
@@ -40,18 +43,23 @@ impl Lender {
         self.send(context, outbox, local_rank, lists.map(|spans| Some((spans.into(), until))));
     }
 
-    /// The reader in `local_rank` has read so many more spans for each stage. Gives `free` their entries.
+    /// The reader in `local_rank` has read so many more spans for each stage. The `pool` gets their entries back, if it wants them.
     pub fn take_back(
         &mut self,
         (context, outbox): (&Context, &mut Outbox),
         (local_rank, counts): (usize, [u32; Stage::ALL.len()]),
-        mut free: impl FnMut(Extent),
+        mut pool: Option<&mut Pool>,
     ) -> Result<(), Malformed> {
         for (queue, count) in self.0[local_rank].iter_mut().zip(counts) {
             if count as usize > queue.sent.len() {
                 return Err(Malformed("entries came back that were not lent"));
             }
-            queue.sent.drain(..count as usize).for_each(&mut free);
+            for _ in 0..count {
+                if let (Some(extent), Some(pool)) = (queue.sent.pop_front(), &mut pool) {
+                    queue.sent.get(SPANS_AHEAD).inspect(|&&later| pool.prefetch_account(later));
+                    pool.take_back(extent);
+                }
+            }
         }
         self.send(context, outbox, local_rank, Default::default());
         Ok(())

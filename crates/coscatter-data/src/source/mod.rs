@@ -26,6 +26,8 @@ mod stripes;
 #[cfg(test)]
 mod tests;
 mod words;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 pub(crate) use input::MOST_COMPONENTS;
 pub(crate) use order::Order;
@@ -461,11 +463,7 @@ impl Source {
         counts: [u32; Stage::ALL.len()],
     ) -> Result<(), Malformed> {
         let (local_rank, needs_pages) = (context.topology().local_rank(reader), self.needs_pages());
-        self.lender.take_back((context, outbox), (local_rank, counts), |extent| {
-            if needs_pages {
-                self.pool.take_back(extent)
-            }
-        })
+        self.lender.take_back((context, outbox), (local_rank, counts), needs_pages.then_some(&mut self.pool))
     }
 
     pub fn holds_input(&self) -> bool {

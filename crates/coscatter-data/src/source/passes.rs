@@ -287,7 +287,7 @@ impl Passes {
     fn narrow(&mut self, context: &Context, pool: &mut Pool, pass: &mut Pass) {
         let (tiling, start) = (&context.routes.tiling, pass.window.start);
         let mut counts = vec![0; pass.window.len()];
-        for (position, entries) in self.radix.counts() {
+        for (position, entries) in self.radix.counts(pool) {
             counts[(tiling.sweep(position) - start) as usize] += entries;
         }
         let held = counts.iter().sum::<usize>() as f64;
@@ -336,7 +336,7 @@ impl Passes {
         };
         // A changed input can make a streaming pass find more than there is, before its checksum shows that.
         self.left = self.left.saturating_sub(spans.iter().map(Span::values).sum());
-        let next = self.radix.first_filled().map(|(positions, _)| tiling.sweep(positions.start));
+        let next = self.radix.first_filled(pool).map(|(positions, _)| tiling.sweep(positions.start));
         pass.is_emptying = next.is_some();
         if pass.has_ended {
             self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { pass.window.end });

@@ -183,6 +183,11 @@ impl Pool {
         self.lent_extents += 1;
     }
 
+    /// Starts to fetch what it knows of the page of some entries in use.
+    pub fn prefetch_account(&mut self, extent: Extent) {
+        cpu::prefetch(self.held(extent.start), 0);
+    }
+
     pub fn take_back(&mut self, extent: Extent) {
         self.pattern_version(extent);
         self.release(extent);

@@ -11,14 +11,19 @@ use crate::combine::Entry;
 use crate::flow::message::{Extent, Span};
 use crate::plan::{Lane, Tiling};
 use bytemuck::{Pod, Zeroable};
-use coscatter_os::cpu::{Simd, with_simd};
+use coscatter_os::cpu::{Simd, prefetch, with_simd};
 use std::ops::Range;
 
 /// So many entries are five cache lines exactly.
 pub(super) const BUFFER_ENTRIES: usize = 32;
-/// More buffers than these would gain nothing, whatever the budget. A cursor counts the entries of them all in 32 bits.
+/// More buffers than these would gain nothing, whatever the budget.
 pub(super) const MOST_PARTITIONS: usize = 1 << 20;
-const _: () = assert!(MOST_PARTITIONS * BUFFER_ENTRIES <= u32::MAX as usize);
+/// So many buffers stay in the second-level cache.
+const MOST_CACHED_BUFFERS: usize = 1024;
+/// Of more, an entry fetches this word of its buffer, by its place: the next line in time, and at last those that will be written out.
+#[rustfmt::skip]
+static FETCHED_WORDS: [u8; BUFFER_ENTRIES] =
+    [0, 0, 0, 0, 0, 8, 8, 8, 8, 8, 8, 16, 16, 16, 16, 16, 16, 16, 24, 24, 24, 24, 24, 24, 32, 32, 32, 0, 8, 16, 24, 32];
 /// What a partition takes beside its pages.
 pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>() + size_of::<Chain>();
 
@@ -28,8 +33,9 @@ pub(crate) struct Buffer([Entry; BUFFER_ENTRIES]);
 
 /// The pages of a partition. Each links to the end of the one before, and all but the last are full.
 struct Chain {
-    end: u32,
-    entries: u32,
+    /// The entries that they have room for, and those that a buffer has left in the last without being full.
+    room: u32,
+    tail: u32,
     /// The local rank that is expected to read them.
     reader: u32,
 }
@@ -44,7 +50,9 @@ pub(super) struct Radix {
     /// No earlier partition has pages.
     first_filled: usize,
     pub buffers: Vec<Buffer>,
-    /// By partition: where its next entry goes, among the entries of all buffers.
+    /// By partition: where the last whole buffer in its pages ends, plus the entries in its buffer.
+    ///
+    /// So a full buffer finds its place in a line that is in the cache. Only a new page needs the chain.
     cursors: Vec<u32>,
     chains: Vec<Chain>,
     /// Whether pages are written past the cache, since they would leave it before they are read.
@@ -77,14 +85,13 @@ impl Radix {
     /// Begins a pass over some sweeps. `reader` gives a local rank for a tile's position.
     pub fn begin(&mut self, sweeps: &Range<u32>, reader: impl Fn(u64) -> usize) {
         let partitions = sweeps.len() * self.sweep_partitions as usize;
-        assert!(partitions <= MOST_PARTITIONS, "a cursor can't count {partitions} buffers");
         self.first_tile = u64::from(sweeps.start) * self.sweep_tiles;
         self.buffers.reserve_exact(partitions.saturating_sub(self.buffers.len()));
         self.buffers.resize(self.buffers.len().max(partitions), Buffer::zeroed());
-        self.cursors = (0..partitions).map(|partition| (partition * BUFFER_ENTRIES) as u32).collect();
+        self.cursors = vec![0; partitions];
         // A coarse partition has every reader's entries.
         let reader = |partition| if self.is_coarse() { 0 } else { reader(self.start(partition)) as u32 };
-        self.chains = (0..partitions).map(|it| Chain { end: 0, entries: 0, reader: reader(it) }).collect();
+        self.chains = (0..partitions).map(|it| Chain { room: 0, tail: 0, reader: reader(it) }).collect();
     }
 
     /// The first position of a partition.
@@ -121,7 +128,11 @@ impl Radix {
                 match least == greatest {
                     true => self.append(simd, pool, positions, words),
                     // SAFETY: that has just been checked.
-                    false => unsafe { self.scatter(simd, pool, positions, words) },
+                    false if self.cursors.len() > MOST_CACHED_BUFFERS => unsafe {
+                        self.scatter::<L, true>(simd, pool, positions, words)
+                    },
+                    // SAFETY: likewise.
+                    false => unsafe { self.scatter::<L, false>(simd, pool, positions, words) },
                 }
             },
         )
@@ -177,31 +188,33 @@ impl Radix {
     /// # Safety
     /// The positions lie in the window.
     #[inline(always)]
-    unsafe fn scatter<L: Lane>(
+    unsafe fn scatter<L: Lane, const FETCHES: bool>(
         &mut self,
         simd: Simd,
         pool: &mut Pool,
         positions: &[L],
         words: &[u64],
     ) -> usize {
-        let (shift, words) = (self.shift & 31, &words[..positions.len()]);
-        let cursors = self.cursors.as_mut_ptr().wrapping_sub(self.first_tile as usize);
-        let (entries, mask) = (self.buffers.as_mut_ptr().cast::<Entry>(), (1 << shift) - 1);
-        // The buffer that the entry has filled, if any.
-        let store = |position: u64, word: u64| {
-            // SAFETY: each tile of the window has a cursor and a buffer, and `flush` takes back a cursor that leaves it.
+        let (shift, words, first_tile) =
+            (self.shift & 31, &words[..positions.len()], self.first_tile as usize);
+        let cursors = self.cursors.as_mut_ptr().wrapping_sub(first_tile);
+        let (buffers, mask) = (self.buffers.as_mut_ptr().wrapping_sub(first_tile), (1 << shift) - 1);
+        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
+            let (tile, slot) = ((position.into() >> shift) as usize, (position.into() & mask) as u16);
+            // SAFETY: each tile of the window has a cursor and a buffer.
             let place = unsafe {
-                let cursor = cursors.wrapping_add((position >> shift) as usize);
-                let place = cursor.replace(*cursor + 1) as usize;
-                entries.add(place).write(Entry { slot: (position & mask) as u16, word });
+                let cursor = cursors.wrapping_add(tile);
+                let place = cursor.replace(*cursor + 1) as usize % BUFFER_ENTRIES;
+                let buffer = buffers.wrapping_add(tile);
+                buffer.cast::<Entry>().add(place).write(Entry { slot, word });
+                if FETCHES {
+                    prefetch(buffer.cast::<u64>(), FETCHED_WORDS[place].into());
+                }
                 place
             };
-            (place + 1).is_multiple_of(BUFFER_ENTRIES).then_some(place / BUFFER_ENTRIES)
-        };
-        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
-            if let Some(partition) = store(position.into(), word) {
+            if place == BUFFER_ENTRIES - 1 {
                 std::hint::cold_path();
-                if !self.flush(simd, pool, partition) {
+                if !self.flush(simd, pool, tile - first_tile) {
                     return at;
                 }
             }
@@ -212,40 +225,43 @@ impl Radix {
     /// Empties a full buffer into its page. Without a page, it drops the last entry instead, and says so with false.
     #[inline(always)]
     fn flush(&mut self, simd: Simd, pool: &mut Pool, partition: usize) -> bool {
-        let Some(to) = self.chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
-            self.cursors[partition] -= 1;
+        let (cursor, len) = (&mut self.cursors[partition], BUFFER_ENTRIES as u32);
+        let Some(start) = self.chains[partition].extend(pool, *cursor - len) else {
+            *cursor -= 1;
             return false;
         };
-        self.cursors[partition] -= BUFFER_ENTRIES as u32;
-        write_lines(simd, &self.buffers[partition], pool.entries(to), self.bypasses_cache);
+        *cursor = start + len;
+        write_lines(simd, &self.buffers[partition], pool.entries(Extent { start, len }), self.bypasses_cache);
         if !self.bypasses_cache {
-            pool.prefetch_after(to);
+            pool.prefetch_after(Extent { start, len });
         }
         true
     }
 
-    /// Empties the buffers into the pages. False if the pool ran out first.
+    /// Empties the buffers into the pages, after the last entry. False if the pool ran out first.
     pub fn close(&mut self, pool: &mut Pool) -> bool {
         self.first_filled = 0;
         for ((cursor, chain), Buffer(buffer)) in
             self.cursors.iter_mut().zip(&mut self.chains).zip(&self.buffers)
         {
-            let count = *cursor % BUFFER_ENTRIES as u32;
-            if count > 0 {
-                let Some(to) = chain.extend(pool, count) else { return false };
-                pool.entries(to).copy_from_slice(&buffer[..count as usize]);
-                *cursor -= count;
+            let len = *cursor % BUFFER_ENTRIES as u32;
+            if len > 0 {
+                let Some(start) = chain.extend(pool, *cursor - len) else { return false };
+                pool.entries(Extent { start, len }).copy_from_slice(&buffer[..len as usize]);
+                (*cursor, chain.tail) = (start, len);
             }
         }
         true
     }
 
     /// The position of each partition, and its entries in pages.
-    pub fn counts(&self) -> impl Iterator<Item = (u64, usize)> {
-        self.chains
-            .iter()
-            .enumerate()
-            .map(|(partition, chain)| (self.start(partition), chain.entries as usize))
+    pub fn counts(&self, pool: &Pool) -> impl Iterator<Item = (u64, usize)> {
+        (0..self.chains.len()).map(|partition| (self.start(partition), self.count(pool, partition)))
+    }
+
+    fn count(&self, pool: &Pool, partition: usize) -> usize {
+        let chain = &self.chains[partition];
+        (chain.room - chain.unused(pool, self.cursors[partition]).len) as usize
     }
 
     /// Gives up the pages of the partitions from position `from` on, in order.
@@ -253,22 +269,24 @@ impl Radix {
         let mut spans = Vec::new();
         for partition in self.partition(from)..self.chains.len() {
             let position = self.start(partition);
-            self.chains[partition].take(pool, usize::MAX, |extent| spans.push(Span { position, extent }));
+            let from = (&mut *pool, &mut self.cursors[partition]);
+            self.chains[partition].take(from, usize::MAX, |extent| spans.push(Span { position, extent }));
         }
         spans
     }
 
     /// The positions of the first coarse partition that has pages, and the writes in those.
-    pub fn first_filled(&mut self) -> Option<(Range<u64>, usize)> {
-        self.first_filled += self.chains.get(self.first_filled..)?.iter().position(|it| it.entries > 0)?;
+    pub fn first_filled(&mut self, pool: &Pool) -> Option<(Range<u64>, usize)> {
+        self.first_filled += self.chains.get(self.first_filled..)?.iter().position(|it| it.room > 0)?;
         let positions = self.start(self.first_filled)..self.start(self.first_filled + 1);
-        Some((positions, self.chains[self.first_filled].entries as usize / 2))
+        Some((positions, self.count(pool, self.first_filled) / 2))
     }
 
     /// Gives up some of its pages, with up to `most` writes.
     pub fn take_first(&mut self, pool: &mut Pool, most: usize, pages: &mut Vec<Span>) {
         let position = self.start(self.first_filled);
-        self.chains[self.first_filled].take(pool, 2 * most, |extent| pages.push(Span { position, extent }));
+        let from = (pool, &mut self.cursors[self.first_filled]);
+        self.chains[self.first_filled].take(from, 2 * most, |extent| pages.push(Span { position, extent }));
     }
 
     /// Ends the window at the sweep that begins at position `end`. The pages beyond it must have been taken.
@@ -280,28 +298,34 @@ impl Radix {
 }
 
 impl Chain {
-    /// Room for `len` more entries. Only the last call may ask for less than a whole buffer.
+    /// Where the entries go that follow those up to `end`: there, or in a new page.
     #[inline(always)]
-    fn extend(&mut self, pool: &mut Pool, len: u32) -> Option<Extent> {
-        if self.end & (pool.page_entries() - 1) == 0 {
-            self.end = pool.allocate(self.reader as usize, self.end)?.start;
+    fn extend(&mut self, pool: &mut Pool, end: u32) -> Option<u32> {
+        if end & (pool.page_entries() - 1) != 0 {
+            return Some(end);
         }
-        (self.end, self.entries) = (self.end + len, self.entries + len);
-        Some(Extent { start: self.end - len, len })
+        pool.allocate(self.reader as usize, end).inspect(|page| self.room += page.len).map(|page| page.start)
+    }
+
+    /// What is left of its last page.
+    fn unused(&self, pool: &Pool, cursor: u32) -> Extent {
+        let start = cursor - cursor % BUFFER_ENTRIES as u32 + self.tail;
+        Extent { start, len: start.wrapping_neg() & (pool.page_entries() - 1) }
     }
 
     /// Gives up pages, from the last, with up to `most` entries.
-    fn take(&mut self, pool: &mut Pool, mut most: usize, mut each: impl FnMut(Extent)) {
-        let page = pool.page_entries();
+    fn take(&mut self, (pool, cursor): (&mut Pool, &mut u32), mut most: usize, mut each: impl FnMut(Extent)) {
+        let (page, unused @ Extent { start: mut end, .. }) =
+            (pool.page_entries(), self.unused(pool, *cursor));
         debug_assert!(most >= page as usize, "it gives up at least one page");
-        pool.release(Extent { start: self.end, len: self.end.next_multiple_of(page) - self.end });
-        while self.entries > 0 {
-            let start = (self.end - 1) & !(page - 1);
-            let len = self.end - start;
-            let Some(left) = most.checked_sub(len as usize) else { break };
-            each(Extent { start, len });
-            (self.entries, self.end, most) = (self.entries - len, pool.link(start), left);
+        pool.release(unused);
+        while self.room > 0 {
+            let start = (end - 1) & !(page - 1);
+            let Some(left) = most.checked_sub((end - start) as usize) else { break };
+            each(Extent { start, len: end - start });
+            (self.room, end, most) = (self.room - page, pool.link(start), left);
         }
+        (*cursor, self.tail) = (end + *cursor % BUFFER_ENTRIES as u32, 0);
     }
 }
 

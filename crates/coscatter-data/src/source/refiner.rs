@@ -45,7 +45,7 @@ impl Refiner {
         most: usize,
     ) -> Option<Vec<Span>> {
         let (mut spans, mut effort) = (std::mem::take(&mut self.spans), 0);
-        while let Some((positions, writes)) = radix.first_filled() {
+        while let Some((positions, writes)) = radix.first_filled(pool) {
             // A host merges its ranks' entries only in sweeps that they have handed over whole.
             let ends_sweep = |last: &Span| tiling.sweep(last.position) < tiling.sweep(positions.start);
             let made = spans.len().max(self.most_made);

@@ -29,7 +29,7 @@ fn pool(entries: usize, page_entries: usize) -> Pool {
 fn collect(tiling: &Tiling, radix: &mut Radix, pool: &mut Pool, found: &mut Vec<(u64, u64)>) {
     let mut spans =
         if radix.is_coarse() { Vec::new() } else { radix.take(pool, tiling.positions(&SWEEPS).start) };
-    while radix.first_filled().is_some() {
+    while radix.first_filled(pool).is_some() {
         let lot = Refiner::default().take((tiling, 0), (radix, pool), 40).unwrap();
         assert!(lot.len() <= 42 && lot.is_sorted_by_key(|span| span.position));
         spans.extend(lot);

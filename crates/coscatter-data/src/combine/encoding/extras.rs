@@ -5,6 +5,7 @@ use super::{column, floats};
 use crate::combine::element::FRACTION;
 use crate::combine::run::Run;
 use coscatter_base::Malformed;
+use std::hint::select_unpredictable;
 
 fn exponent(word: u64) -> i64 {
     (word >> 52 & 0x7ff) as i64
@@ -20,13 +21,21 @@ pub(super) fn write(out: &mut Writer, run: &Run) {
     // Each extra names its main entry by index, since indices lie closer together than slots.
     let count = run.extra_words.len();
     let (mut indices, mut index) = (vec![0; count + 1], 0);
-    for (place, &slot) in indices[1..].iter_mut().zip(&run.extra_slots) {
-        // Searches of all slots have no branch, and do not wait for each other.
-        index = match 8 * count < run.slots.len() {
-            true => run.slots.partition_point(|&other| other < slot),
-            false => index + count_below(&run.slots[index..], slot),
-        };
-        *place = index as u32;
+    if 16 * count < run.slots.len() {
+        // Binary searches side by side have no branch, and do not wait for each other.
+        let mut left = run.slots.len();
+        while left > 1 {
+            let half = left / 2;
+            for (place, &slot) in indices[1..].iter_mut().zip(&run.extra_slots) {
+                *place += select_unpredictable(run.slots[*place as usize + half] <= slot, half as u32, 0);
+            }
+            left -= half;
+        }
+    } else {
+        for (place, &slot) in indices[1..].iter_mut().zip(&run.extra_slots) {
+            index += count_below(&run.slots[index..], slot);
+            *place = index as u32;
+        }
     }
     let depth = |(&index, &word): (&u32, &u64)| exponent(run.words[index as usize]) - exponent(word);
     let depths = Vec::from_iter(indices[1..].iter().zip(&run.extra_words).map(depth));

@@ -55,7 +55,7 @@ impl Encoder {
         if !job.is_draining {
             return job.add(context, inbox, (sorter, accumulators));
         }
-        if !sorter.entries().is_empty() && sorter.sort() > 0 {
+        if !sorter.entries().is_empty() && sorter.sort(inbox.next_entries()) > 0 {
             let mut table = accumulators.take(context, slots, job.usage)?;
             sorter.merge(&mut table, context.spec.op.operand_entries())?;
             accumulators.put(context, table, job.usage, false);
@@ -194,8 +194,8 @@ impl Job {
                 self.is_draining = self.usage == Use::Combining && Accumulators::is_crowded(table);
             }
         } else {
-            while let Some([entries, next]) = inbox.take_and_peek(context, turn, QUANTUM)? {
-                sorter.add(entries, next.as_ptr());
+            while let Some(entries) = inbox.take(context, turn, QUANTUM)? {
+                sorter.add(entries);
                 count += entries.len();
             }
         }

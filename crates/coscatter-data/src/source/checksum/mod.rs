@@ -9,6 +9,8 @@
 
 #[cfg(test)]
 mod tests;
+#[cfg(target_arch = "x86_64")]
+pub(super) mod x86;
 
 use coscatter_base::mix;
 
@@ -76,8 +78,15 @@ impl Stream {
                 let terms = [product(word, one), product(word, other), word];
                 sums = std::array::from_fn(|nth| sums[nth].wrapping_add(terms[nth]));
             }
-            (words, self.filled) = (rest, (self.filled + some.len()) % BLOCK);
-            self.sums = if self.filled == 0 { sums.map(mix) } else { sums };
+            self.advance(sums, some.len());
+            words = rest;
         }
+    }
+
+    /// Takes the sums with so many more words, which lie in one block.
+    #[inline(always)]
+    fn advance(&mut self, sums: [u64; 3], words: usize) {
+        self.filled = (self.filled + words) % BLOCK;
+        self.sums = if self.filled == 0 { sums.map(mix) } else { sums };
     }
 }
