@@ -53,6 +53,11 @@ pub trait Input: Send {
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
         Ok(Next::End)
     }
+
+    /// If so: whether there can be no other reading. Writes beyond the pool then make every merger keep all its sums open.
+    fn is_read_once(&self) -> bool {
+        false
+    }
 }
 
 /// What follows a chunk of writes.

@@ -30,7 +30,7 @@ pub struct Stats {
     /// Waiting for this rank's earlier rounds to be decided.
     #[serde(with = "seconds")]
     pub queued: Duration,
-    /// The first pass over the input, which checks, samples and partitions it.
+    /// Checking and sampling the input. One that fits the pool, or is made on demand, is partitioned meanwhile.
     #[serde(with = "seconds")]
     pub sampling: Duration,
     /// Waiting for late ranks to call, and for the plan. A small round needs none, and exchanges meanwhile.

@@ -95,6 +95,13 @@ impl Accumulator {
         (self.op, self.ty, self.slots)
     }
 
+    /// Keeps a float sum within the [`slot_bytes`] of these binary places. Terms beyond them wait in its list.
+    pub fn confine(&mut self, places: &std::ops::Range<u32>) {
+        if let AnyTable::Exact(sum) = &mut self.table {
+            sum.confine(places);
+        }
+    }
+
     /// The number of slots.
     pub fn slots(&self) -> usize {
         self.slots

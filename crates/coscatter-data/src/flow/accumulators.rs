@@ -157,12 +157,16 @@ impl Accumulators {
         spares.last_round = round;
         let spare = spares.tables.pop().inspect(|table| self.spare_bytes -= table.bytes());
         self.shed(context);
-        if let Some(table) = spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
-            self.notice_growth(context, &table);
-            return Ok(table);
-        }
-        let table = new_table(context, (slots, usage, context.spec.op, context.spec.ty))?;
-        debug_assert!(!is_too_wide(context, &table), "the budget has room for a new table");
+        let mut table = match spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
+            Some(table) => table,
+            None => new_table(context, (slots, usage, context.spec.op, context.spec.ty))?,
+        };
+        debug_assert!(
+            usage == Use::Combining || !is_too_wide(context, &table),
+            "the budget has room for a new table"
+        );
+        self.notice_growth(context, &table);
+        table.confine(&context.budget.places);
         Ok(table)
     }
 

@@ -3,6 +3,7 @@
 use crate::combine;
 use crate::plan::{Exponents, Plan, Routes, Tiling};
 use coscatter_base::{Host, JobConfig, Layout, Malformed, Settings, Spec, Topology};
+use std::ops::Range;
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
 pub(crate) const COMBINING_SLOT_BYTES: usize = 96;
@@ -24,6 +25,10 @@ pub(crate) struct Budget {
     pub source_has_no_table: bool,
     /// The most that a slot of a merger's table takes in this round.
     pub slot_bytes: u64,
+    /// The binary places that such a table has room for. It lists the few terms that lie beyond them.
+    pub places: Range<u32>,
+    /// A merger that holds more fails the round. Only values that the plan has not seen can bring it there.
+    pub most_merger_bytes: usize,
 }
 
 /// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
@@ -85,7 +90,15 @@ impl Budget {
     /// Whatever the values are.
     pub fn unplanned(spec: &Spec) -> Budget {
         let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
-        Budget { band: 1, lap: 1, aggregates_wide_sums: false, source_has_no_table: false, slot_bytes }
+        Budget {
+            band: 1,
+            lap: 1,
+            aggregates_wide_sums: false,
+            source_has_no_table: false,
+            slot_bytes,
+            places: 0..Exponents::WIDEST_SPAN,
+            most_merger_bytes: usize::MAX,
+        }
     }
 
     /// A plan says how widely the values are spread, and so what a slot can take. Its routes must fit what that leaves.
@@ -110,6 +123,17 @@ impl Budget {
         let (sweeps, has_all) =
             (u64::from(tiling.sweeps()), (slots + own / slot_bytes) / routes.sweep_slots());
         let band = if has_all >= sweeps { sweeps } else { (slots / routes.sweep_slots()).max(1) } as u32;
-        Ok((Budget { band, lap: 1, aggregates_wide_sums, source_has_no_table, slot_bytes }, routes))
+        let mut budget =
+            Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes, ..Budget::unplanned(spec) };
+        if plan.exponents.is_open {
+            // No result leaves before all is added, and then each frees its table. So tables can have the two blocks for results.
+            let blocks = tiling.layout().largest_block().saturating_mul(16 * u64::from(spec.components));
+            budget.most_merger_bytes = (bytes + own).saturating_add(blocks).try_into().unwrap_or(usize::MAX);
+            budget.band = tiling.sweeps();
+        } else {
+            budget.places =
+                plan.exponents.first_place()..plan.exponents.first_place() + plan.exponents.span();
+        }
+        Ok((budget, routes))
     }
 }

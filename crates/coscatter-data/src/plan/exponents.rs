@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 pub struct Exponents {
     least: u16,
     greatest: u16,
+    /// Whether more values will come, of any size and for any cell, from an input that can be read only once.
+    pub is_open: bool,
 }
 
 impl Default for Exponents {
     /// Of no floats.
     fn default() -> Exponents {
-        Exponents { least: 0x7ff, greatest: 0 }
+        Exponents { least: 0x7ff, greatest: 0, is_open: false }
     }
 }
 
@@ -29,17 +31,40 @@ impl Exponents {
             least = least.min(((word << 1).wrapping_sub(1) >> 32) as u32);
             greatest = greatest.max((word << 1 >> 32) as u32);
         }
-        self.merge(Exponents { least: (least >> 21) as u16, greatest: (greatest >> 21) as u16 });
+        self.merge(Exponents {
+            least: (least >> 21) as u16,
+            greatest: (greatest >> 21) as u16,
+            is_open: false,
+        });
     }
 
     /// Takes in the range of others.
     pub fn merge(&mut self, other: Exponents) {
         (self.least, self.greatest) = (self.least.min(other.least), self.greatest.max(other.greatest));
+        self.is_open |= other.is_open;
+    }
+
+    /// How many of these words have digits that may lie beyond it.
+    #[inline(always)]
+    pub fn count_outliers(&self, words: &[u64]) -> usize {
+        let [least, end, special] =
+            [self.least.into(), i64::from(self.greatest) + 1, 0x7ff].map(|it| it << 52);
+        let mut count = 0;
+        for word in words {
+            let size = (word << 1 >> 1) as i64;
+            count += usize::from(((size > 0) & (size < least)) | ((size >= end) & (size < special)));
+        }
+        count
     }
 
     /// Whether any is an infinity or a NaN.
     pub fn has_special(&self) -> bool {
         self.greatest == 0x7ff
+    }
+
+    /// The first place of the [`span`](Self::span), counted from that of the least double.
+    pub fn first_place(&self) -> u32 {
+        self.least.saturating_sub(1).into()
     }
 
     /// The binary places within which all their digits lie.

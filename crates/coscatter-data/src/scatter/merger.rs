@@ -107,6 +107,8 @@ pub(super) struct Merger {
     run: Run,
     decoded: Run,
     held_bytes: usize,
+    /// The part of that in `waiting`.
+    waiting_bytes: usize,
 }
 
 impl Open {
@@ -124,6 +126,8 @@ impl Open {
             Some(table) => table,
             none => none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?),
         };
+        // It may have been taken before the plan.
+        table.confine(&context.budget.places);
         if !self.listed.is_empty() {
             table.add(&self.listed)?;
             self.listed.clear();
@@ -217,6 +221,7 @@ impl Merger {
                 entries(&data)?;
             }
             self.held_bytes += bytes;
+            self.waiting_bytes += bytes;
             self.waiting.entry(queue).or_default().push_back(Delivery {
                 bucket,
                 header,
@@ -360,6 +365,7 @@ impl Merger {
         let effort = self.add(context, tools, (bucket, header.counted), entries)? + decoding;
         (self.decoded, self.entries) = (run, decoded);
         self.held_bytes -= bytes;
+        self.waiting_bytes -= bytes;
         creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
         Ok(Some(effort))
     }
@@ -461,6 +467,9 @@ impl Merger {
             open.compact(context, tools.accumulators, &mut self.run)?;
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
+        if self.held_bytes - self.waiting_bytes > context.budget.most_merger_bytes {
+            return Err(ExchangeError::NoMemory(self.held_bytes));
+        }
         Ok(effort)
     }
 

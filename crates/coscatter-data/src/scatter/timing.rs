@@ -149,7 +149,7 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
     plan.entries = step.summary.entries() as u64;
     let on_host = roster.topology().members(coscatter_base::Host(0)).len() as u32;
     let inputs: Vec<_> = (0..on_host).map(|rank| storm(rank, step)).collect();
-    let [mut first_pass, mut source, mut aggregator, mut merger] = [Duration::ZERO; 4];
+    let [mut scan, mut source, mut aggregator, mut merger] = [Duration::ZERO; 4];
     let before = thread_times();
 
     let mut all: Vec<_> = (0..)
@@ -157,7 +157,7 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
         .map(|(rank, input)| begin(Rank(rank), &roster, (&step.job.layout, input)))
         .collect();
     for (exchange, workspace) in &mut all {
-        let source_report = timed(&mut first_pass, || {
+        let source_report = timed(&mut scan, || {
             loop {
                 exchange.work(workspace, CONDITIONS).unwrap();
                 if let Some(source_report) = exchange.take_source_report() {
@@ -213,13 +213,13 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
     let after = thread_times();
     assert!(all.iter().all(|(it, _)| it.source.is_done() && it.routed.inboxes.bytes() == 0), "it is stuck");
 
-    let [user, system, first_pass, source, aggregator, merger] =
-        [after[0] - before[0], after[1] - before[1], first_pass, source, aggregator, merger]
+    let [user, system, scan, source, aggregator, merger] =
+        [after[0] - before[0], after[1] - before[1], scan, source, aggregator, merger]
             .map(|time| time.as_secs_f64() * 1e9 / (WRITES * u64::from(on_host)) as f64);
     let Stats { sweeps, passes, .. } = all[0].0.routed.outbox.stats;
     println!("ns a write with {:?}: user {user:.1}, system {system:.1}", Simd::current());
     println!(
-        "by the clock: first pass {first_pass:.1}, rest of the source {source:.1}, \
+        "by the clock: scan {scan:.1}, passes {source:.1}, \
          aggregator {aggregator:.1}, merger {merger:.1}"
     );
     println!(

@@ -32,6 +32,8 @@ pub(super) struct Observer {
 pub(super) struct Onlookers<'a, 'b> {
     pub checksum: Option<&'a mut Checksum>,
     pub observer: Option<&'a mut Observer>,
+    /// The exponents that a scan has found, and how many more entries may lie beyond them.
+    pub outliers: Option<(Exponents, &'a mut usize)>,
     /// A gather has one, and its words are places in the output.
     pub sieve: Option<&'a mut Sieve<'b>>,
 }
@@ -73,7 +75,7 @@ impl Batch {
         &mut self,
         (writes, first): (&Writes, usize),
         (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
-        Onlookers { checksum, observer, sieve }: &mut Onlookers,
+        Onlookers { checksum, observer, outliers, sieve }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
         let count = self.locate::<L>((writes, first), (tiling, window.is_some()), checksum.as_deref_mut())?;
@@ -118,6 +120,11 @@ impl Batch {
         }
         if places.is_some() {
             widen(values, places, words);
+        }
+        if let Some((scanned, left)) = outliers {
+            **left = left
+                .checked_sub(scanned.count_outliers(&words[self.left.clone()]))
+                .ok_or(BadInput::Changed)?;
         }
         Ok(count)
     }
@@ -236,21 +243,34 @@ fn widen(values: Values, places: Option<&[u32]>, words: &mut [u64]) {
     }
 }
 
-/// Shows `sampler` all the writes, in a pass of its own.
-pub(super) fn sample(writes: &Writes, tiling: &Tiling, mut sampler: Sampler) -> Result<Sampler, BadInput> {
-    let (layout, mut cells) = (tiling.layout(), [0; BATCH]);
-    cpu::at_full_speed(
-        #[inline(always)]
-        move || {
-            let count = layout.count(writes.cells);
-            for first in (0..count).step_by(BATCH) {
-                let cells = &mut cells[..BATCH.min(count - first)];
-                layout.number(writes.cells, writes.first_index, first, cells)?;
-                sampler.add_all(cells);
-            }
-            Ok(sampler)
-        },
-    )
+/// Checks the indices of some writes, and shows the `sampler` their cells.
+pub(super) fn sample(
+    (writes, range): (&Writes, Range<usize>),
+    tiling: &Tiling,
+    sampler: Option<&mut Sampler>,
+) -> Result<(), BadInput> {
+    fn in_lanes<L: Lane>(
+        (writes, range): (&Writes, Range<usize>),
+        layout: &Layout,
+        mut sampler: Option<&mut Sampler>,
+    ) -> Result<(), BadInput> {
+        cpu::at_full_speed(
+            #[inline(always)]
+            move || {
+                let (mut cells, mut wide) = ([L::from(0); BATCH], [0; BATCH]);
+                for first in range.clone().step_by(BATCH) {
+                    let count = BATCH.min(range.end - first);
+                    number(layout, (writes, first), &mut cells[..count], &mut wide[..count])?;
+                    if let Some(sampler) = &mut sampler {
+                        sampler.add_all(&cells[..count]);
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+    let in_lanes = if tiling.is_narrow() { in_lanes::<u32> } else { in_lanes::<u64> };
+    in_lanes((writes, range), tiling.layout(), sampler)
 }
 
 /// About how many binades some floats spread over: twice what the middle half of a few of them do.

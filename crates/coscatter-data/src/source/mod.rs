@@ -1,6 +1,6 @@
 //! The first stage: a rank partitions its writes by tile, combines where that pays, and lends the pages to its host.
 //!
-//! Partitioning needs no plan, so the first pass also checks and samples the input. Each lot of pages is then routed:
+//! Partitioning needs no plan. Arrays beyond the pool are scanned for it first, and other inputs sampled by their first pass. Each lot of pages is then routed:
 //! sorted into buckets, and counted for the [`Tally`]. Until the plan comes, that is done as if it moved nothing.
 //!
 //! Invariant: every entry that is handed over for another host has been counted, under the same routes.
@@ -20,6 +20,7 @@ mod pool;
 mod radix;
 mod refiner;
 mod replay;
+mod scan;
 mod sieve;
 mod stager;
 mod stripes;
@@ -53,6 +54,7 @@ use input::Observer;
 use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
 use partitioner::Partitioner;
+use passes::{Passes, Supply};
 use pool::Pool;
 use radix::Buffer;
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,6 +108,8 @@ pub(crate) struct Source {
     input: Option<Box<dyn Input>>,
     round: Round,
     observer: Observer,
+    /// The next write of the scan, while there is one.
+    scanned: Option<usize>,
     /// Of writes that are made on demand, the first chunk stands for all.
     binades: Option<u16>,
     source_report: Option<SourceReport>,
@@ -143,7 +147,8 @@ impl Source {
         let room = Room::new(context, if region.may_free_pages() { pool_bytes } else { 0 });
         let picked =
             pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
-        let reader = if pattern.is_none() {
+        // The merger waits for a reader's tables, so the rest of its input can't be streamed meanwhile.
+        let reader = if pattern.is_none() && !input.is_read_once() {
             Reader::new(context, (&*input, values), room.tables(), leftovers).map(Box::new)
         } else {
             None
@@ -157,8 +162,16 @@ impl Source {
             Pool::cede((&region, pool_bytes), room.bytes_from_pool(tables), values - picked.values());
         let (is_sampled, pool_entries) =
             (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(pool_bytes - ceded_bytes));
+        let supply = match (input.is_read_once(), is_chunked) {
+            (true, _) => Supply::Once,
+            (false, true) => Supply::OnDemand,
+            (false, false) => Supply::Arrays,
+        };
         let (partitioner, page_entries) =
-            Partitioner::new(context, (values, is_chunked), pattern, pool_entries, buffers);
+            Partitioner::new(context, (values, supply), pattern, pool_entries, buffers);
+        // For an only pass, reading the indices twice costs more than the plan's wait.
+        let is_scanned = !is_chunked && partitioner.passes().is_some_and(Passes::exceeds_pool);
+        let (is_early, is_sampled) = (is_early && !is_scanned, is_sampled || is_scanned);
         let mut exponents = Exponents::default();
         reader.iter().for_each(|reader| exponents.add_all(&reader.extremes()));
         let observer = Observer {
@@ -171,6 +184,7 @@ impl Source {
             input: Some(input),
             round,
             observer,
+            scanned: is_scanned.then_some(0),
             source_report: None,
             is_early,
             neighbourhood: neighbourhood.next_round(),
@@ -206,11 +220,20 @@ impl Source {
         (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
         link_is_fast: bool,
     ) -> Result<bool, ExchangeError> {
+        if let (Some(first), Some(input)) = (self.scanned, &self.input) {
+            self.scanned = scan::scan((context, self.round), (&input.writes(), first), &mut self.observer)?;
+            if let Partitioner::Passes(passes) = &mut self.partitioner {
+                passes.scanned = self.observer.exponents;
+            }
+            return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
+        }
         self.pool.prefault();
         let mut worked = false;
         if self.lot.is_none() && (self.holds_input() || self.rest.is_some()) {
             let staged;
-            (worked, staged) = self.stage(context, outbox, accumulators)?;
+            // A link that has not been tried passes for fast, which must not make the whole input stream.
+            let streams = if self.has_handed_over { outbox.link.is_fast } else { link_is_fast };
+            (worked, staged) = self.stage((context, streams), outbox, accumulators)?;
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps()
@@ -250,7 +273,7 @@ impl Source {
     /// Does one quantum of partitioning. Says whether it could, and gives the pages of a lot if they are ready.
     fn stage(
         &mut self,
-        context: &Context,
+        link @ (context, _): (&Context, bool),
         outbox: &mut Outbox,
         accumulators: &mut Accumulators,
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
@@ -259,7 +282,7 @@ impl Source {
             return Ok((rest.is_some(), rest));
         };
         let mut observer = Some(&mut self.observer).filter(|_| !self.has_found);
-        let (link, pool, stats) = ((context, outbox.link.is_fast), &mut self.pool, &mut outbox.stats);
+        let (pool, stats) = (&mut self.pool, &mut outbox.stats);
         match (&mut self.partitioner, &mut self.reader) {
             (Partitioner::Passes(it), None) => it.work(link, (input, observer, None), (pool, stats)),
             (Partitioner::Passes(it), Some(reader)) => loop {
@@ -306,8 +329,9 @@ impl Source {
                 && !self.is_early
                 && let Some(passes) = self.partitioner.passes()
             {
-                let empty = sampler(context, self.round, passes.written);
-                taken = empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?;
+                taken = sampler(context, self.round, passes.written);
+                let all = 0..context.routes.tiling.layout().count(writes.cells);
+                input::sample((&writes, all), &context.routes.tiling, taken.as_mut())?;
             }
             let mut sample = match &self.partitioner {
                 _ if self.is_early => None,
@@ -317,7 +341,9 @@ impl Source {
             if let Some(sample) = &mut sample {
                 sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
             }
-            let exponents = exponents.unwrap_or_default();
+            let mut exponents = exponents.unwrap_or_default();
+            exponents.is_open =
+                input.is_read_once() && self.partitioner.passes().is_some_and(Passes::is_reading);
             self.source_report = Some(SourceReport {
                 sample,
                 exponents,

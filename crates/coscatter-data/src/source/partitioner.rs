@@ -1,7 +1,7 @@
 //! What makes a source's lots: passes over its indices, or the replay of a pattern.
 
 use super::order::Order;
-use super::passes::Passes;
+use super::passes::{Passes, Supply};
 use super::radix::Buffer;
 use super::replay::Replay;
 use crate::flow::context::Context;
@@ -14,12 +14,12 @@ pub(super) enum Partitioner {
 }
 
 impl Partitioner {
-    /// For so many values, of which the flag says whether they are only expected. Also gives the size of the pool's pages.
+    /// For so many values. Also gives the size of the pool's pages.
     ///
     /// A `pattern` stands for the indices. It comes with whether the planner needs its sample.
     pub fn new(
         context: &Context,
-        values: (usize, bool),
+        values: (usize, Supply),
         pattern: Option<(Arc<Order>, bool)>,
         pool_entries: usize,
         buffers: &mut Vec<Buffer>,

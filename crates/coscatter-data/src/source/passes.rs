@@ -3,29 +3,34 @@
 //! A pass that fits the pool gives all of a rank's writes to a tile at once, so its host can merge them all. A pass
 //! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
 //! up its pages in lots as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
-//! A fast link gains nothing from merged entries, so there all that follows the first pass streams, if that takes fewer readings.
+//! A fast link gains nothing from merged entries, so there it streams whenever that takes fewer readings.
+//! A slow one is idle until the first pass ends, so there that has a narrow window.
 //!
 //! Only the first reading counts writes that are made on demand. So that pass takes all sweeps until it overflows.
+//! If they can be read only once, it then streams, and the plan makes all sweeps one band.
 //!
-//! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
-//! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
+//! Invariant: the windows follow each other, and a streaming one lies within one band. Of a pass that has ended, a lot
+//! leaves at most one sweep open.
 
 use super::checksum::Checksum;
 use super::input::{Batch, Observer, Onlookers};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::{self, Refiner};
+use super::scan;
 use super::sieve::Sieve;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::Span;
-use crate::plan::Lane;
+use crate::plan::{Exponents, Lane};
 use coscatter_base::{BadInput, Input, Next, Stats, Writes};
 use coscatter_os::cpu::with_simd;
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a fifteenth of what a write costs otherwise. An input of more pools streams.
 const MOST_POOLS: usize = 6;
+/// A slow link takes longer for such a part of a window than the next pass does for a whole one.
+const FIRST_WINDOWS_A_WINDOW: u32 = 4;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
@@ -45,6 +50,14 @@ pub(crate) struct Staged {
     pub until: u32,
 }
 
+/// How an input comes. Unless it is in arrays, the number of its values is a guess until it has been read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Supply {
+    Arrays,
+    OnDemand,
+    Once,
+}
+
 struct Pass {
     window: Range<u32>,
     streams: bool,
@@ -61,6 +74,7 @@ struct Pass {
     has_ended: bool,
     /// None if it should be the only pass.
     checksum: Option<Checksum>,
+    outliers_left: usize,
 }
 
 pub(super) struct Passes {
@@ -76,7 +90,9 @@ pub(super) struct Passes {
     left: usize,
     /// The values of the input. If they are made on demand, that is a guess until the first pass has ended.
     pub written: usize,
-    is_on_demand: bool,
+    supply: Supply,
+    /// What a [`scan`] has found of the values.
+    pub scanned: Option<Exponents>,
     pass: Option<Pass>,
     until: u32,
     count: u64,
@@ -88,7 +104,7 @@ impl Passes {
     /// For an input of so many `values`. Also gives the size that the pool's pages should have.
     pub fn new(
         context: &Context,
-        (values, is_on_demand): (usize, bool),
+        (values, supply): (usize, Supply),
         pool_entries: usize,
         buffers: &mut Vec<Buffer>,
     ) -> (Passes, usize) {
@@ -100,9 +116,11 @@ impl Passes {
         let mut capacity = pool_entries / 5 * 4;
         let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
         let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
-        let most_passes = if is_on_demand && values <= capacity / 2 { 1 } else { MOST_POOLS };
+        let (is_on_demand, is_once) = (supply != Supply::Arrays, supply == Supply::Once);
+        let most_passes = if is_once || (is_on_demand && values <= capacity / 2) { 1 } else { MOST_POOLS };
         if widest as usize * most_passes < sweeps as usize || tiles > 4 * values as u64 + 256 {
-            partitions = (partitions / 4).clamp(1, MOST_COARSE_PARTITIONS);
+            partitions =
+                (partitions / 4).clamp(if is_once { sweeps as usize } else { 1 }, MOST_COARSE_PARTITIONS);
             // A long input takes as many passes as it would with fewer tiles. That makes its spans so many times longer.
             let passes =
                 if values > MOST_POOLS * capacity / 2 && !is_on_demand { MOST_POOLS as u32 } else { 1 };
@@ -130,7 +148,8 @@ impl Passes {
             widest,
             left,
             written: values,
-            is_on_demand,
+            supply,
+            scanned: None,
             pass,
             until: 0,
             count: 0,
@@ -139,34 +158,54 @@ impl Passes {
         (passes, 1 << page_entries.ilog2())
     }
 
-    fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
+    /// None if it must wait for the plan. While it `is_observed`, there can be none before it gives up pages.
+    fn begin(&mut self, context: &Context, overlaps: bool, is_observed: bool) -> Option<Pass> {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
-        let is_long = self.written > MOST_POOLS * self.capacity;
+        // Coarse partitions take twice the passes, which cost less than the bytes that streaming would add.
+        let most = (MOST_POOLS * self.capacity) << u32::from(self.radix.is_coarse());
+        let (is_long, is_once) = (self.written > most, self.supply == Supply::Once);
         let passes = self.left.div_ceil(self.capacity.max(1)).clamp(1, u32::MAX as usize) as u32;
+        let may_stream = !is_observed && (is_long || (!overlaps && passes > 1));
+        if may_stream && !context.is_planned {
+            return None;
+        }
         let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
-        let streams = is_long || (!overlaps && bands < passes);
-        let width = match (streams, self.count) {
-            (_, 0) if self.is_on_demand => sweeps_left,
-            (true, 0) if is_long => 0,
-            (true, 1..) => context.band_end(start) - start,
-            _ => sweeps_left.div_ceil(passes),
+        let (streams, even) = (may_stream && (is_long || bands < passes), sweeps_left.div_ceil(passes));
+        let width = match is_observed {
+            true if self.supply != Supply::Arrays => sweeps_left,
+            true if is_long => 0,
+            false if streams => context.band_end(start) - start,
+            false if overlaps && self.count == 0 => even.div_ceil(FIRST_WINDOWS_A_WINDOW),
+            _ => even,
         };
         let window = start..start + width.min(self.widest);
         self.radix.begin(&window, |tile| context.reader(tile));
         self.count += 1;
-        let is_only = self.count == 1 && window.end == context.sweeps() && self.written <= self.capacity;
-        Pass {
+        let is_whole = self.count == 1 && window.end == context.sweeps();
+        debug_assert!(is_whole || !is_once, "an input that is read once has a partition for each sweep");
+        let is_only = self.supply == Supply::Arrays && is_whole && (streams || !self.exceeds_pool());
+        Some(Pass {
             window,
-            streams: streams && self.count > 1,
+            streams: streams || is_once,
             earlier: 0,
             read: 0,
-            has_last_chunk: !self.is_on_demand,
+            has_last_chunk: self.supply == Supply::Arrays,
             held: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
-            checksum: (!is_only || self.is_on_demand).then(Checksum::default),
-        }
+            checksum: (!is_only && !is_once).then(Checksum::default),
+            outliers_left: scan::most_outliers(context),
+        })
+    }
+
+    pub fn exceeds_pool(&self) -> bool {
+        self.written > self.capacity
+    }
+
+    /// Whether a pass has begun, and has more to read.
+    pub fn is_reading(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| !pass.has_ended)
     }
 
     /// Does one quantum. Says whether it could, and gives pages if any are ready.
@@ -177,7 +216,7 @@ impl Passes {
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         let writes = &input.writes();
-        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.written > self.capacity;
+        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.exceeds_pool();
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
             let staged = self.give_up((context, link_is_fast), pool);
@@ -193,7 +232,10 @@ impl Passes {
                 return Ok((false, None));
             }
         }
-        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, overlaps));
+        let Some(mut pass) = self.pass.take().or_else(|| self.begin(context, overlaps, observer.is_some()))
+        else {
+            return Ok((false, None));
+        };
         let before = (pass.read, pass.held);
         let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
         let has_read_all = read(self, context, (writes, observer, sieve), pool, &mut pass);
@@ -270,7 +312,8 @@ impl Passes {
         let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
         let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
         let end = pass.read + (2 * QUANTUM).div_ceil(layout.components() as usize);
-        let onlookers = &mut Onlookers { checksum: pass.checksum.as_mut(), observer, sieve };
+        let outliers = self.scanned.zip(Some(&mut pass.outliers_left));
+        let onlookers = &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve };
         loop {
             pass.held += self.batch.offer::<L>(|positions, words| self.radix.put(pool, positions, words));
             if !self.batch.is_empty() || pass.read >= end.min(count) {

@@ -8,7 +8,7 @@ use super::early::{self, Neighbourhood};
 use super::input::{self, Observer};
 use super::order::Order;
 use super::output::Output;
-use super::passes::Staged;
+use super::passes::{Staged, Supply};
 use super::pool::Pool;
 use super::sieve::Sieve;
 use super::{Kept, Partitioner, SourceReport};
@@ -66,7 +66,7 @@ impl Stager {
         let pattern = pattern.map(|(order, is_sampled)| (order, is_sampled && is_planned_for(context)));
         let (partitioner, page_entries) = Partitioner::new(
             context,
-            (values, false),
+            (values, Supply::Arrays),
             pattern,
             Pool::capacity(pool_bytes),
             &mut kept.buffers,
@@ -146,8 +146,9 @@ impl Stager {
                 !self.neighbourhood.needs_plan(context, (&routed, 0), conditions.is_known_fast)
             };
             let lacks_sample = taken.is_none() && !self.is_early && self.partitioner.passes().is_some();
-            if let Some(empty) = sampler(context, self.round, values).filter(|_| lacks_sample) {
-                taken = Some(input::sample(&writes, tiling, empty)?);
+            if lacks_sample {
+                taken = sampler(context, self.round, values);
+                input::sample((&writes, 0..values / components), tiling, taken.as_mut())?;
             }
             self.source_report = Some(SourceReport {
                 sample: match &self.partitioner {

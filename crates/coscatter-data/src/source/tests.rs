@@ -1,7 +1,8 @@
 //! Holds the source's kernels to plain models, with every set of instructions that the processor has.
 
 use super::buckets::has_many_repeats;
-use super::input::Batch;
+use super::checksum::Checksum;
+use super::input::{Batch, Onlookers};
 use super::pool::Pool;
 use super::radix::{self, Radix};
 use super::refiner::Refiner;
@@ -98,6 +99,59 @@ fn a_short_index_is_refused_exactly_if_it_lies_outside_the_layout() {
                     assert!(matches!(found, Err(BadInput::IndexOutOfRange { position: 42, .. })), "{index}")
                 }
             }
+        }
+    }
+}
+
+/// The entries and the checksum of some writes, which come in chunks of `chunk`.
+fn read_all(
+    simd: Simd,
+    tiling: &Tiling,
+    (cells, first_index): (&[u64], u64),
+    widths: usize,
+    chunk: usize,
+) -> Result<(Vec<(u32, u64)>, Checksum), BadInput> {
+    simd.force().unwrap();
+    let (mut batch, mut found, mut checksum) = (Batch::new(), Vec::new(), Checksum::default());
+    for wide in cells.chunks(chunk) {
+        let (short, mut read) = (Vec::from_iter(wide.iter().map(|&cell| cell as u32)), 0);
+        let [signed, long] =
+            [Cells::I32(bytemuck::cast_slice(&short)), Cells::I64(bytemuck::cast_slice(wide))];
+        let cells = [Cells::U32(&short), Cells::U64(wide), signed, long][widths % 4];
+        let writes =
+            Writes { cells, values: [Values::U32(&short), Values::U64(wide)][widths / 4], first_index };
+        while read < wide.len() {
+            let onlookers = &mut Onlookers { checksum: Some(&mut checksum), ..Default::default() };
+            read += batch.read::<u32>((&writes, read), (simd, tiling, None), onlookers)?;
+            batch.offer::<u32>(|positions, words| {
+                found.extend(positions.iter().copied().zip(words.iter().copied()));
+                words.len()
+            });
+        }
+    }
+    Ok((found, checksum))
+}
+
+#[test]
+fn flat_indices_of_any_type_give_the_entries_the_checksum_and_the_errors_of_plain_code() {
+    let layouts = [(7, 4), (5000, 3), (1 << 20, 4), (2_000_000_000, 2048), ((1 << 31) - 1, 7), (1 << 31, 1)];
+    for (nth, (cells, ranks)) in (0..16).flat_map(|nth| layouts.map(|layout| (nth, layout))) {
+        let (tiling, base) = (Tiling::new(&Layout::blocks(cells, ranks), 6).unwrap(), nth as u64 / 8);
+        let near_an_end =
+            |n: u64| (mix(n) % (ranks as u64 + 1) * cells.div_ceil(ranks as u64)).saturating_sub(n % 2);
+        let sound = Vec::from_iter((0..1500).map(|n| near_an_end(n).min(cells - 1) + base));
+        for edge in [base, base.wrapping_sub(1), cells + base, 1 << 31, (1 << 32) + 1, u64::MAX] {
+            let mut all = sound.clone();
+            all[700] = edge;
+            let expected = read_all(Simd::Plain, &tiling, (&all, base), nth % 8, 1500);
+            assert!(
+                read_all(Simd::best(), &tiling, (&all, base), nth % 8, 1500) == expected,
+                "{nth}, {cells}, {edge}"
+            );
+            assert!(
+                read_all(Simd::best(), &tiling, (&all, base), nth % 8, 601).ok() == expected.ok(),
+                "{nth}, {cells}"
+            );
         }
     }
 }

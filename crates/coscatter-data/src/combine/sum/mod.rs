@@ -22,6 +22,7 @@ use coscatter_os::Allowance;
 use coscatter_os::cpu::{Simd, at_full_speed};
 use limbs::{Scale, ZERO_TERM};
 use planes::Planes;
+use std::ops::Range;
 use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
 
 /// Until there is a write for so many slots, each is marked in the bitmap. With more, a scan of all limbs is cheaper.
@@ -34,9 +35,12 @@ const WIDENING_RATIO: usize = 32;
 pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
+    BASE_SLOT_BYTES + planes_for(span_bits) * size_of::<i64>()
+}
+
+fn planes_for(span_bits: u32) -> usize {
     // The span may start anywhere in a digit, and one more digit takes the carries.
-    let planes = (span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1;
-    BASE_SLOT_BYTES + planes.clamp(2, DIGITS) * size_of::<i64>()
+    ((span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1).clamp(2, DIGITS)
 }
 
 /// A finite term that is in neither limbs nor planes.
@@ -271,6 +275,11 @@ impl ExactSum {
         self.list.clear();
         self.list.shrink_to(self.list_room());
         (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
+    }
+
+    pub(super) fn confine(&mut self, places: &Range<u32>) {
+        let first = places.start as usize / DIGIT_BITS;
+        self.planes.allowed = first..DIGITS.min(first + planes_for(places.end - places.start));
     }
 
     /// Whether its slots are limbs of that scale, which it takes if it has none yet.

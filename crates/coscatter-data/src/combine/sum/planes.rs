@@ -21,6 +21,8 @@ const AHEAD: usize = 32;
 pub(super) struct Planes {
     slots: usize,
     most_planes: usize,
+    /// No new plane lies beyond these places.
+    pub allowed: Range<usize>,
     /// Room for two planes, and address space for `most_planes` once they have been open.
     memory: Buffer<i64>,
     is_open: bool,
@@ -33,7 +35,7 @@ pub(super) struct Planes {
 impl Planes {
     pub fn new(slots: usize, most_planes: usize) -> Result<Planes, NoMemory> {
         let (memory, most_planes) = (table(2 * slots)?, most_planes.min(DIGITS));
-        Ok(Planes { slots, most_planes, memory, is_open: false, held: 0..2, used: 0..0 })
+        Ok(Planes { slots, most_planes, allowed: 0..DIGITS, memory, is_open: false, held: 0..2, used: 0..0 })
     }
 
     pub fn slots(&self) -> usize {
@@ -92,7 +94,7 @@ impl Planes {
     fn need(&mut self, place: usize) -> bool {
         let before = if self.used.is_empty() { place..place } else { self.used.clone() };
         let used = before.start.min(place)..before.end.max(place + 1);
-        if used.len() > self.most_planes || place >= DIGITS {
+        if used.len() > self.most_planes || !(self.allowed.contains(&place) || used == before) {
             return false;
         }
         self.used = used;

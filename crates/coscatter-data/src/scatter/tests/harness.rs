@@ -146,7 +146,7 @@ pub struct Running {
     pub members: Vec<Member>,
     roster: Arc<Roster>,
     /// The plan is made once no report is awaited.
-    awaited: u32,
+    pub awaited: u32,
     needs_plan: bool,
     pub plan: Plan,
     /// A rank whose link has no room for any bulk.

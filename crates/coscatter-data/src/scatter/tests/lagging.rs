@@ -163,6 +163,11 @@ fn a_wide_table_that_is_taken_before_the_plan_does_not_add_to_the_band_that_the_
         *most = routed.merger.table_bytes().max(*most);
         allowed = (context.band_slots() * context.budget.slot_bytes) as usize;
     };
+    // The plan is held back until rank 0 has done all that it can without.
+    running.awaited += 1;
+    running.settle(&mut look).unwrap();
+    look(&mut running, &mut Default::default());
+    (running.awaited, running.members[0].is_idle) = (0, false);
     running.settle(&mut look).unwrap();
     running.finish();
     assert!(most.iter().all(|bytes| (allowed / 2..=allowed).contains(bytes)), "{most:?} of {allowed} bytes");

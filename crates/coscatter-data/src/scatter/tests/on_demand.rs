@@ -17,6 +17,7 @@ struct Chunked {
     /// None between readings.
     first: Option<usize>,
     expected: usize,
+    is_read_once: bool,
 }
 
 impl Chunked {
@@ -29,9 +30,10 @@ impl Input for Chunked {
     fn writes(&self) -> Writes<'_> {
         let Held(cells, values) = self.state();
         let range = self.first.map_or(0..0, |first| first..cells.len().min(first + CHUNK));
+        let components = values.len() / cells.len().max(1);
         Writes {
             cells: Cells::U64(&cells[range.clone()]),
-            values: f64::values(&values[range]),
+            values: f64::values(&values[components * range.start..components * range.end]),
             first_index: 0,
         }
     }
@@ -40,7 +42,12 @@ impl Input for Chunked {
         Some(self.expected)
     }
 
+    fn is_read_once(&self) -> bool {
+        self.is_read_once
+    }
+
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
+        assert!(self.readings == 0 || !self.is_read_once, "it is read again");
         let next = self.first.map_or(0, |first| first + CHUNK);
         self.first = Some(next).filter(|&first| first < self.state().0.len());
         self.readings += usize::from(self.first.is_none());
@@ -52,8 +59,47 @@ fn start(job: Job, guess: fn(usize) -> usize, change: fn(&mut [Held; 2])) -> Run
     Running::new(job, job.workspaces(), |rank| {
         let mut states = [job.input(rank), job.input(rank)];
         change(&mut states);
-        Box::new(Chunked { expected: guess(states[0].0.len()), states, readings: 0, first: Some(0) })
+        Box::new(Chunked {
+            expected: guess(states[0].0.len()),
+            states,
+            readings: 0,
+            first: Some(0),
+            is_read_once: false,
+        })
     })
+}
+
+fn start_once(job: Job, change: fn(&mut Held)) -> Running {
+    Running::new(job, job.workspaces(), |rank| {
+        let mut states = [job.input(rank), Held(Vec::new(), Vec::new())];
+        change(&mut states[0]);
+        Box::new(Chunked { expected: 0, states, readings: 0, first: Some(0), is_read_once: true })
+    })
+}
+
+#[test]
+fn an_input_that_can_be_read_only_once_is_whatever_its_length() {
+    let sizes: [fn(u32) -> u64; 3] = [|_| 300, |rank| 90_000 * u64::from(rank), |_| 150_000];
+    for seed in 0..36 {
+        let (writes, cells) = (sizes[seed % 3], [700, 90_000, 600_000, 1 << 40][seed / 3 % 4]);
+        let (link, seed) = ([Link::Fast, Link::Slow, Link::Changing][seed / 12], seed as u64);
+        let (moves, may_start_early, has_pairs) = (seed % 2 == 1, seed % 5 < 3, seed % 7 == 0);
+        let job = Job { ranks: 4, writes, cells, link, seed, moves, may_start_early, has_pairs, ..USUAL };
+        assert!(start_once(job, |_| {}).finish().0.iter().all(|it| it.passes == 1), "{job:?}");
+    }
+}
+
+#[test]
+fn wide_values_late_in_such_an_input_are_exact_if_the_sums_fit_the_bound_and_refused_if_not() {
+    let widen: fn(&mut Held) = |held| {
+        for (at, sign) in [1.0, -1.0].into_iter().flat_map(|sign| (0..150_000).map(move |at| (at, sign))) {
+            held.0.push(held.0[at]);
+            held.1.push(sign * 2f64.powi(at as i32 % 2000 - 1000));
+        }
+    };
+    start_once(Job { writes: |_| 300_000, cells: 700, ..ROOMY }, widen).finish();
+    let ended = start_once(Job { writes: |_| 300_000, ..ROOMY }, widen).settle(&mut |_, _| {});
+    assert!(matches!(ended, Err(ExchangeError::NoMemory(_))), "{ended:?}");
 }
 
 /// The counts of all ranks, with and without moved ranges, and with guesses that are right, low and high.
@@ -101,7 +147,8 @@ fn writes_on_demand_far_beyond_the_pool_are_read_once_and_once_more_for_each_ban
     let all = runs(Job { writes: |_| 1_100_000, ranks: 2, cells: 4000, ..ROOMY });
     assert!(all.iter().all(|it| (it.passes, it.writes) == (2, 1_100_000)), "{:?}", passes(&all));
     let job = Job { writes: |_| 1_100_000, ranks: 2, cells: 400_000, ..ROOMY };
-    assert_eq!(passes(&start(job, |_| CHUNK, |_| {}).finish().0), passes(&job.run()));
+    let bands = job.run()[0].passes;
+    assert_eq!(passes(&start(job, |_| CHUNK, |_| {}).finish().0), [1 + bands; 2]);
 }
 
 #[test]

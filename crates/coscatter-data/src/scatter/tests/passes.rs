@@ -1,10 +1,13 @@
 //! Inputs that don't fit the pool, or don't suit a buffer for each tile.
 
-use super::harness::{Held, Job, Link, Running};
+use super::harness::{Held, Job, Link, Member, Running};
 use super::{USUAL, total};
 use crate::ExchangeError;
+use crate::flow::message::{Handoff, Message, take_record};
+use crate::scatter::{Exchange, Routed};
 use coscatter_base::{BadInput, Durability, Input, Policy, Stats, Writes, mix};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -133,6 +136,61 @@ fn a_round_finds_nothing_of_the_last_in_the_memory_that_it_left_even_if_that_bro
     }
 }
 
+#[test]
+fn arrays_are_reported_before_their_first_pass_and_a_slow_link_gets_a_narrow_window_first() {
+    let job = Job { writes: |_| 120_000, cells: 600_000, link: Link::Slow, ..USUAL };
+    let (mut running, mut untils) = (job.start(), BTreeSet::new());
+    let ended = running.settle(&mut |running, message| {
+        if let (Ok((Message::Handoff, mut records)), 0) = (Message::read(message), running.turn.0) {
+            untils.insert(take_record::<Handoff>(&mut records).unwrap().0.until);
+        }
+    });
+    let untils = Vec::from_iter(untils);
+    assert!(ended.is_ok() && 3 * untils[0] <= untils[1], "{untils:?}");
+
+    let Member { exchange, workspace, .. } = &mut job.start().members[0];
+    while exchange.take_source_report().is_none() {
+        let Routed { outbox, tally, .. } = &mut exchange.routed;
+        exchange.source.work(&exchange.context, (outbox, tally, &mut workspace.accumulators), false).unwrap();
+    }
+    assert_eq!(exchange.source.bytes(), 0);
+}
+
+#[test]
+fn a_long_input_is_read_once_on_a_fast_link_if_a_merger_can_hold_its_block() {
+    let all = runs(Job { writes: |_| 400_000, cells: 6000, link: Link::Fast, ..USUAL });
+    assert!(all.iter().all(|it| it.passes == 1 && it.entries_streamed > 300_000), "{all:?}");
+}
+
+#[test]
+fn values_far_beyond_those_that_the_plan_has_seen_are_added_exactly_and_widen_no_table() {
+    let job =
+        Job { writes: |_| 150_000, ranks: 4, cells: 40_000, binades: 60, budget_bytes: 4 << 20, ..USUAL };
+    let mut running = Running::new(job, job.workspaces(), |rank| {
+        let (mut held, sign) = (job.input(rank), [1.0, 0.0, 0.0, -1.0][rank as usize]);
+        // In places that the scan does not look at.
+        for (at, cell, value) in [(999, 25_000, 1e300), (1999, 25_000, 1e-300), (2999, 7, f64::MAX)] {
+            held.0.insert(at, cell);
+            held.1.insert(at, sign * value);
+        }
+        Box::new(held)
+    });
+    let mut has_had_tables = false;
+    let ended = running.settle(&mut |running, _| {
+        let Exchange { context, routed: Routed { merger, .. }, .. } =
+            &running.members[running.turn.index()].exchange;
+        let slots = merger.open_buckets() * context.routes.tiling.slots();
+        assert!(merger.table_bytes() <= slots * context.budget.slot_bytes as usize);
+        has_had_tables |= merger.table_bytes() > 0;
+    });
+    assert!(
+        ended.is_ok() && has_had_tables && running.plan.exponents.span() < 200,
+        "{:?}",
+        running.plan.exponents
+    );
+    running.finish();
+}
+
 /// An input that turns into another, of the same length, every so many looks.
 struct Fickle([Held; 2], usize, Cell<usize>);
 
@@ -197,16 +255,19 @@ fn the_least_change_after_the_first_pass_is_bad_input() {
     ];
     let sizes: [fn(u32) -> u64; 2] = [|_| 120_001, |_| 400_000];
     for (change, writes) in changes.into_iter().flat_map(|change| sizes.map(|writes| (change, writes))) {
-        let (job, has_turned) =
-            (Job { ranks: 2, writes, cells: 600_000, ..USUAL }, Arc::<AtomicBool>::default());
+        let job = Job { ranks: 2, writes, cells: 600_000, ..USUAL };
+        let has_turned: [Arc<AtomicBool>; 2] = Default::default();
         let mut running = Running::new(job, job.workspaces(), |rank| {
             let mut states = [job.input(rank), job.input(rank)];
             change(&mut states[1]);
-            Box::new(Turning(states, has_turned.clone()))
+            Box::new(Turning(states, has_turned[rank as usize].clone()))
         });
-        // There is no plan before every rank has read its input once.
-        let ended = running.settle(&mut |running, _| {
-            has_turned.fetch_or(running.members[0].exchange.is_planned(), Relaxed);
+        // A rank closes no sweep before it has read its input once.
+        let ended = running.settle(&mut |running, message| {
+            if let Ok((Message::Handoff, mut records)) = Message::read(message) {
+                let (handoff, ..) = take_record::<Handoff>(&mut records).unwrap();
+                has_turned[running.turn.index()].fetch_or(handoff.until > 0, Relaxed);
+            }
         });
         assert!(matches!(ended, Err(ExchangeError::BadInput(BadInput::Changed))), "{ended:?}");
     }

@@ -1,0 +1,51 @@
+//! What the plan needs to know of arrays beyond the pool, found before they are partitioned. So it is made while the first pass runs.
+//!
+//! All indices are checked and sampled, since only all of them show which cells repeat. Of the values, one in each
+//! *stride* is looked at, at a random place. Those beyond the exponents that all ranks have seen are *outliers*, which
+//! an accumulator lists. The chance that a whole round has over `n` strides of them, at either end, is below `e^-n`.
+
+use super::input::{self, Observer};
+use crate::flow::context::{Context, QUANTUM};
+use coscatter_base::{BadInput, Round, Values, Writes, mix};
+
+/// A stride has a value for so much of the budget. The outliers of a round then fit one rank's slack, however they fall.
+const BUDGET_BYTES_A_VALUE: u64 = 128 << 10;
+/// A short input has shorter strides, since an outlier costs as much as dozens of other values.
+const FEWEST_STRIDES: usize = 1024;
+
+fn longest_stride(context: &Context) -> u64 {
+    context.settings.job_config.budget_bytes / BUDGET_BYTES_A_VALUE
+}
+
+/// If a pass finds more beyond the exponents of its rank's own scan, the caller has changed the values since.
+pub(super) fn most_outliers(context: &Context) -> usize {
+    (128 * longest_stride(context)) as usize
+}
+
+/// Shows `observer` a quantum of the writes, from `first` on. Gives the first of the next quantum, if any is left.
+pub(super) fn scan(
+    (context, round): (&Context, Round),
+    (writes, first): (&Writes, usize),
+    observer: &mut Observer,
+) -> Result<Option<usize>, BadInput> {
+    let (tiling, count) = (&context.routes.tiling, context.routes.tiling.layout().count(writes.cells));
+    let end = count.min(first + 2 * QUANTUM);
+    input::sample((writes, first..end), tiling, observer.sampler.as_mut())?;
+    if let Some(exponents) = observer.exponents.as_mut().filter(|_| end == count) {
+        let (values, salt) = (writes.values.shape().1, mix(mix(round.0) ^ u64::from(context.me().0)));
+        let stride = longest_stride(context).min((values / FEWEST_STRIDES) as u64).max(1);
+        let places =
+            (0..values).step_by(stride as usize).map(|at| at + (mix(salt ^ at as u64) % stride) as usize);
+        let value = |at: usize| match writes.values {
+            Values::F32(all) => all.get(at).map(|&value| value.into()),
+            Values::F64(all) => all.get(at).copied(),
+            _ => None,
+        };
+        // An infinity or a NaN takes no digits.
+        places
+            .filter_map(value)
+            .filter(|it| it.is_finite())
+            .for_each(|it| exponents.add_all(&[it.to_bits()]));
+    }
+    Ok((end < count).then_some(end))
+}
