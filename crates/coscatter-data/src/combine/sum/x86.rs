@@ -44,11 +44,22 @@ pub(super) fn add_fours(
             else {
                 return false;
             };
-            for at in 0..4 {
-                let sum = &mut sums[four[at].0 & mask];
-                let more = _mm_add_epi64(cast(*sum), terms[at]);
-                (*sum, any) = (cast(more), _mm_or_si128(any, more));
-                mark(four[at].0 & mask);
+            let mut add = |slot: usize, term| {
+                let more = _mm_add_epi64(cast(sums[slot & mask]), term);
+                (sums[slot & mask], any) = (cast(more), _mm_or_si128(any, more));
+                mark(slot & mask);
+            };
+            // In one slot, each addition would wait for the store of the last.
+            if four[0].0 == four[3].0 && four[0].0 == four[1].0 && four[0].0 == four[2].0 {
+                std::hint::cold_path();
+                add(
+                    four[0].0,
+                    _mm_add_epi64(_mm_add_epi64(terms[0], terms[1]), _mm_add_epi64(terms[2], terms[3])),
+                );
+            } else {
+                for at in 0..4 {
+                    add(four[at].0, terms[at]);
+                }
             }
             true
         },
