@@ -171,11 +171,14 @@ impl Passes {
         }
         let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
         let (streams, even) = (may_stream && (is_long || bands < passes), sweeps_left.div_ceil(passes));
+        // Where cells must repeat, a narrow window merges to too little to keep the link busy during the next pass.
+        let is_sparse = (self.written / context.spec.components as usize) as u64
+            <= context.routes.tiling.layout().cells();
         let width = match is_observed {
             true if self.supply != Supply::Arrays => sweeps_left,
             true if is_long => 0,
             false if streams => context.band_end(start) - start,
-            false if overlaps && self.count == 0 => even.div_ceil(FIRST_WINDOWS_A_WINDOW),
+            false if overlaps && self.count == 0 && is_sparse => even.div_ceil(FIRST_WINDOWS_A_WINDOW),
             _ => even,
         };
         let window = start..start + width.min(self.widest);
