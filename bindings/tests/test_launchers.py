@@ -183,10 +183,12 @@ def test_two_mpich_jobs_on_several_machines_get_different_keys():
     need("mpiexec.hydra")
     # A rank's key is in the file that it holds for `coscatter status`.
     script = """if True:
-        import coscatter, glob, os
+        import contextlib, coscatter, glob, os
+        def is_badge(file):
+            with contextlib.suppress(FileNotFoundError):  # The library's threads close sockets meanwhile.
+                return "coscatter-badge" in os.readlink(file)
         with coscatter.join():
-            files = glob.glob("/proc/self/fd/*")
-            [badge] = [it for it in files if os.path.exists(it) and "coscatter-badge" in os.readlink(it)]
+            [badge] = filter(is_badge, glob.glob("/proc/self/fd/*"))
             os.write(1, b"key " + open(badge, "rb").read(32).hex().encode() + b"\\n")
     """
     # Below the ports that the kernel and the launchers hand out.
