@@ -6,7 +6,8 @@
 |---|---|---|--:|--:|
 | a restarted rank never says "cannot store them" | SIGXFSZ ended it in its join | the library | 2 of 1,235 | 0 of 1,793 |
 | the same, with a delay after `memfd_create` | | | 5 of 5 | 0 of 5 |
-| the short chaos test misses time limits | a sync of its disks in memory took up to 1 s | the test | 3 of 4 runs, 9 jobs | 0 of 4 runs |
+| the short chaos test misses time limits | a sync of its disks in memory took up to 1 s | the test | 3 of 4 runs, 9 jobs | 0 of 5 runs |
+| two MPICH jobs get different keys | its script read the link of a descriptor that had just closed | the test | 1 of 2 | 0 of 22 |
 | a commit comes 15 s after a minute's pause | a sleep after each missed failure | the benchmark and the examples | 14.6 s | 1.5, 1.9, 2.0 and 3.1 s |
 | seed 7200761 | a large round was allowed the time of an empty one | the simulator | fails | passes |
 
@@ -68,6 +69,6 @@ With no fault and no patterns it takes 5.4 s. So the sockets were the limit. The
 ## What found nothing
 
 A preloaded library slept at random: for up to 300 ms as a process starts or exits, and up to 100 ms in `epoll_wait`, `pthread_create` and `fsync`. Under it the 787 tests with real threads and processes ran twice.
-One ran out of its 60 s once, at a load of 200: `many_threads_that_read_at_once_and_take_turns_at_scatters_stay_within_the_bound`, which takes 8 to 11 s without those sleeps.
+One ran out of its 60 s once, at a load of 200: `many_threads_that_read_at_once_and_take_turns_at_scatters_stay_within_the_bound`, which takes 8 to 11 s without those sleeps, and then passed 20 of 20 times.
 
-The scripts of `worlds.rs` that restart a rank with no barrier need none. Only a killed rank restarts there, and its shell has waited for it.
+The scripts of `worlds.rs` that restart a rank with no barrier need none. Only a killed rank restarts there, and its shell has waited for it. They passed 20 of 20 times under those sleeps.
