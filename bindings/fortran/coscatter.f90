@@ -21,6 +21,8 @@
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new. Values have their rank, one more
 !>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather has rank 1 to 4.
 !> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/porting.md.
+!> - A scalar in place of the values serves all writes. The calls that take or make cells have an optional `skip_outside`,
+!>   but for coscatter_read: if it is true, an index beyond the array is left out.
 !> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as
 !>   coscatter_located_f64, which has a `value` and an integer `payload` of the same width.
 !>
@@ -36,6 +38,8 @@
 !> coscatter_gather(world, layout, block, cells, values [, tag, deadline, first_index, stat])
 !>     Collective. Fills values(n), or values(k, n), with those cells of the array of which each rank gives its block.
 !>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
+!> coscatter_allreduce(world, op, values [, tag, deadline, stat])
+!>     Collective. Replaces a scalar, or each item of an array, with the result over all ranks.
 !> coscatter_pattern_new(world, layout, cells, pattern [, first_index, stat])
 !>     Prepares indices that stay, and are not needed afterwards. Not collective. coscatter_free releases the pattern,
 !>     and coscatter_pattern_bytes(pattern) is its size.

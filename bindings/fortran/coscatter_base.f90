@@ -361,17 +361,18 @@ contains
     result = coscatter_result()
   end subroutine
 
-  type(c_options) function options_of(tag, fill, deadline, first_index, stored) result(options)
+  type(c_options) function options_of(tag, fill, deadline, first_index, stored, skip_outside) result(options)
     integer(c_int64_t), intent(in), optional :: tag
     type(*), intent(in), optional, target :: fill
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
-    logical, intent(in), optional :: stored
+    logical, intent(in), optional :: stored, skip_outside
     options = c_options(deadline_s=seconds_or_zero(deadline))
     if (present(tag)) options%tag = tag
     if (present(fill)) options%fill = c_loc(fill)
     if (present(first_index)) options%first_index = first_index
     if (present(stored)) options%unstored = .not. stored
+    if (present(skip_outside)) options%skip_outside = skip_outside
   end function
 
   type(c_ptr) function config_or_null(config)

@@ -19,6 +19,7 @@ module coscatter_c
     integer(c_size_t) :: out_count = 0
     logical(c_bool) :: unstored = .false.
     integer(c_int32_t) :: ghosts(3) = 0
+    logical(c_bool) :: skip_outside = .false., single_value = .false.
   end type
 
   type, bind(C) :: c_block
@@ -81,6 +82,14 @@ module coscatter_c
   procedure(json_call), bind(C, name='coscatter_stats_json') :: c_stats_json
 
   interface
+    integer(c_int32_t) function c_allreduce(world, op, values, out, options) bind(C, name='coscatter_allreduce')
+      import
+      type(c_ptr), value :: world, out
+      integer(c_int32_t), value :: op
+      type(c_array), value :: values
+      type(c_options), intent(in) :: options
+    end function
+
     integer(c_size_t) function c_strlen(text) bind(C, name='strlen')
       import
       type(c_ptr), value :: text

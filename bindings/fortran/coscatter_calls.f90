@@ -43,6 +43,14 @@ contains
     is_other_block = (is_other_block .or. values%count == 0) .and. all(view%end > view%start)
   end function
 
+  !> A scalar serves all writes.
+  type(c_options) function for_values(options, values) result(whole)
+    type(c_options), intent(in) :: options
+    type(argument), intent(in) :: values
+    whole = options
+    whole%single_value = values%rank == 0
+  end function
+
   !> Packs the output, if there is one. The caller releases it.
   type(c_options) function with_output(options, out) result(whole)
     type(c_options), intent(in) :: options
@@ -71,8 +79,8 @@ contains
     end if
     call pack_row(cells)
     call pack_row(values)
-    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), with_output(options, out), &
-                       result%handle)
+    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), &
+                       with_output(for_values(options, values), out), result%handle)
     if (present(out)) call release_row(out, OUTPUT)
     call release_row(cells, INPUT)
     call release_row(values, INPUT)
@@ -92,7 +100,7 @@ contains
     if (why /= '') then
       status = c_begin_refusal(world%handle, c_text(why), options, pending%handle)
     else
-      status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), options, pending%handle)
+      status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), for_values(options, values), pending%handle)
     end if
   end function
 
@@ -115,6 +123,20 @@ contains
     status = c_gather(world%handle, layout%handle, row_of(block), row_of(cells), values%row, values%count, options)
     call release_row(block, INPUT)
     call release_row(cells, INPUT)
+    call release_row(values, OUTPUT)
+  end function
+
+  integer(c_int32_t) function allreduce(world, op, values, options) result(status)
+    type(coscatter_world), intent(in) :: world
+    integer(c_int32_t), intent(in) :: op
+    type(argument), intent(inout) :: values
+    type(c_options), intent(in) :: options
+    if (values%is_lost) then
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(LOST), options)
+      return
+    end if
+    call pack_row(values)
+    status = c_allreduce(world%handle, op, row_of(values), values%row, options)
     call release_row(values, OUTPUT)
   end function
 
@@ -183,7 +205,11 @@ contains
     pattern%cells = given%count/dimensions_of(layout)
     pattern%cuts = max(cuts_of(cells)/dimensions_of(layout), 1_c_int64_t)
     pattern%view = view_of(layout, world%rank)
-    status = c_pattern_new(world%handle, layout%handle, given, options%first_index, pattern%handle)
+    if (options%skip_outside) then
+      status = c_pattern_new_skipping(world%handle, layout%handle, given, options%first_index, pattern%handle)
+    else
+      status = c_pattern_new(world%handle, layout%handle, given, options%first_index, pattern%handle)
+    end if
     call release_row(cells, INPUT)
   end function
 
@@ -204,7 +230,7 @@ contains
       return
     end if
     call pack_row(values)
-    status = c_pattern_scatter(pattern%handle, op, row_of(values), with_output(options, out), result%handle)
+    status = c_pattern_scatter(pattern%handle, op, row_of(values), with_output(for_values(options, values), out), result%handle)
     if (present(out)) call release_row(out, OUTPUT)
     call release_row(values, INPUT)
   end function
@@ -220,7 +246,7 @@ contains
     if (is_transposed(values, pattern%cells, pattern%cuts)) why = TRANSPOSED
     if (pattern%is_lost .or. values%is_lost) why = LOST
     call pack_row(values)
-    status = c_pattern_begin(pattern%handle, op, row_of(values), options, c_text(why), pending%handle)
+    status = c_pattern_begin(pattern%handle, op, row_of(values), for_values(options, values), c_text(why), pending%handle)
     call release_row(values, INPUT)
   end function
 

@@ -64,7 +64,7 @@ contains
   end function
 
   recursive subroutine scatter_from64(world, layout, op, type, items, callback, result, tag, fill, deadline, &
-                                      first_index, stat, stored)
+                                      first_index, stat, stored, skip_outside)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op, type
@@ -76,13 +76,13 @@ contains
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
-    logical, intent(in), optional :: stored
+    logical, intent(in), optional :: stored, skip_outside
     type(context), target :: held
     type(c_options) :: options
     integer(c_int32_t) :: status
     held%callback => callback
     held%dimensions = dimensions_of(layout)
-    options = options_of(tag, deadline=deadline, first_index=first_index, stored=stored)
+    options = options_of(tag, deadline=deadline, first_index=first_index, stored=stored, skip_outside=skip_outside)
     if (present(fill)) options%fill = address_if(type, fill)
     if (present(fill) .and. .not. c_associated(options%fill)) then
       status = c_refuse_with(world%handle, c_null_ptr, c_text('fill must be a number of the type of the values'), options)
@@ -94,7 +94,7 @@ contains
   end subroutine
 
   recursive subroutine scatter_from32(world, layout, op, type, items, callback, result, tag, fill, deadline, &
-                                      first_index, stat, stored)
+                                      first_index, stat, stored, skip_outside)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op, type, items
@@ -105,9 +105,9 @@ contains
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
-    logical, intent(in), optional :: stored
+    logical, intent(in), optional :: stored, skip_outside
     call scatter_from64(world, layout, op, type, int(items, c_int64_t), callback, result, tag, fill, deadline, &
-                        first_index, stat, stored)
+                        first_index, stat, stored, skip_outside)
   end subroutine
 
   !> Null unless `fill` has that type.

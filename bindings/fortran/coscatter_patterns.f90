@@ -71,6 +71,8 @@ module coscatter_patterns
     end function
   end interface
 
+  procedure(c_pattern_new), bind(C, name='coscatter_pattern_new_skipping') :: c_pattern_new_skipping
+
 contains
 
   !> The memory that a pattern holds between rounds.

@@ -3,7 +3,7 @@
 #if IN_ROUNDS
 GENERIC(coscatter_gather)
   subroutine SPECIFIC(coscatter_gather)JOIN(BLOCK_RANK)( &
-    world, layout, block, cells, values, tag, deadline, first_index, stat)
+    world, layout, block, cells, values, tag, deadline, first_index, stat, skip_outside)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -14,12 +14,14 @@ GENERIC(coscatter_gather)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: skip_outside
 #ifdef BODIES
     type(argument) :: mine, indices, room
     call describe(block, storage_size(block, c_size_t)/8, VALUE_CODE, mine)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, room)
-    call finish(gather(world, layout, mine, indices, room, options_of(tag, deadline=deadline, first_index=first_index)), stat)
+    call finish(gather(world, layout, mine, indices, room, &
+                options_of(tag, deadline=deadline, first_index=first_index, skip_outside=skip_outside)), stat)
 #endif
   end subroutine
 END_GENERIC

@@ -7,10 +7,10 @@
 
 #include "block_ranks.inc"
 
-#if IN_ROUNDS
+#if IN_ROUNDS || VALUE_RANK == 0 && RANK >= 1 && RANK <= 3
 GENERIC(coscatter_scatter)
   subroutine SPECIFIC(coscatter_scatter)( &
-    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat, out, stored)
+    world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat, out, stored, skip_outside)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -23,7 +23,7 @@ GENERIC(coscatter_scatter)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
-    logical, intent(in), optional :: stored
+    logical, intent(in), optional :: stored, skip_outside
     VALUE_TYPE, intent(inout), optional, target :: out(..)
 #ifdef BODIES
     type(argument) :: indices, given
@@ -33,13 +33,15 @@ GENERIC(coscatter_scatter)
     if (present(out)) call describe(out, storage_size(out, c_size_t)/8, VALUE_CODE, mine)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored), &
+    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored, skip_outside), &
                      result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine
 END_GENERIC
+#endif
 
+#if IN_ROUNDS
 GENERIC(coscatter_read)
   subroutine SPECIFIC(coscatter_read)(result, cells, values, stat)
     NAMES
@@ -78,7 +80,7 @@ END_GENERIC
 ! It takes no values, so one of their types and ranks will do.
 #if defined(FIRST_TYPE) && VALUE_RANK == 0
 GENERIC(coscatter_pattern_new)
-  subroutine SPECIFIC(coscatter_pattern_new)(world, layout, cells, pattern, first_index, stat)
+  subroutine SPECIFIC(coscatter_pattern_new)(world, layout, cells, pattern, first_index, stat, skip_outside)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -86,10 +88,12 @@ GENERIC(coscatter_pattern_new)
     type(coscatter_pattern), intent(out) :: pattern
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: skip_outside
 #ifdef BODIES
     type(argument) :: indices
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
-    call finish(pattern_new(world, layout, indices, options_of(first_index=first_index), pattern), stat)
+    call finish(pattern_new(world, layout, indices, &
+                options_of(first_index=first_index, skip_outside=skip_outside), pattern), stat)
 #endif
   end subroutine
 END_GENERIC
@@ -117,7 +121,7 @@ END_GENERIC
 #if RANK == 1 && VALUE_RANK == 1
 GENERIC(coscatter_begin)
   subroutine SPECIFIC(coscatter_begin)( &
-    world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat, stored)
+    world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat, stored, skip_outside)
     NAMES
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -130,12 +134,12 @@ GENERIC(coscatter_begin)
     real(c_double), intent(in), optional :: deadline
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
-    logical, intent(in), optional :: stored
+    logical, intent(in), optional :: stored, skip_outside
 #ifdef BODIES
     type(argument) :: indices, given
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    call finish(begin(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored), &
+    call finish(begin(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored, skip_outside), &
                       pending), stat)
 #endif
   end subroutine
@@ -187,6 +191,24 @@ GENERIC(coscatter_pattern_begin)
     type(argument) :: given
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
     call finish(pattern_begin(pattern, op, given, options_of(tag, fill, deadline, stored=stored), pending), stat)
+#endif
+  end subroutine
+END_GENERIC
+
+GENERIC(coscatter_allreduce)
+  subroutine SPECIFIC(coscatter_allreduce)( &
+    world, op, values, tag, deadline, stat)
+    NAMES
+    type(coscatter_world), intent(in) :: world
+    integer(c_int32_t), intent(in) :: op
+    VALUE_TYPE, intent(inout), target :: VALUES
+    integer(c_int64_t), intent(in), optional :: tag
+    real(c_double), intent(in), optional :: deadline
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    type(argument) :: mine
+    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, mine)
+    call finish(allreduce(world, op, mine, options_of(tag, deadline=deadline)), stat)
 #endif
   end subroutine
 END_GENERIC

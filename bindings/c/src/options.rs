@@ -28,6 +28,11 @@ pub struct Options {
     pub unstored: bool,
     /// The `block` of a gather has so many layers of ghosts on both sides of each axis. The gather copies its inside.
     pub ghosts: [i32; 3],
+    /// True to leave out an index beyond the array, such as -1, with its values. A gather leaves that part of its output as
+    /// it is. For patterns, see coscatter_pattern_new_skipping. Ranks may differ.
+    pub skip_outside: bool,
+    /// True if the array of `values` has only one item, or those of one cell, which serve all writes. Ranks may differ.
+    pub single_value: bool,
 }
 
 impl Options {
@@ -52,6 +57,7 @@ impl Options {
     pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
         let options =
             coscatter::Options::new().tag(self.tag).first_index(self.first_index).stored(!self.unstored);
+        let options = options.skip_outside(self.skip_outside).single_value(self.single_value);
         let options =
             if self.ghosts == [0; 3] { options } else { options.ghosts(args::layers(&self.ghosts)?) };
         Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))

@@ -29,14 +29,21 @@ pub unsafe extern "C" fn coscatter_pattern_new(
     first_index: u64,
     pattern: Option<&mut MaybeUninit<Option<Box<PatternHandle>>>>,
 ) -> Code {
-    guard(|| {
-        let pattern = cleared(pattern, "pattern")?;
-        let place = (&given(world, "world")?.0, &given(layout, "layout")?.0, first_index);
-        // SAFETY: the array is valid during this call, and has the type that it names.
-        let made = unsafe { with_index!(cells.r#type, prepare(place, cells)) };
-        *pattern = Some(Box::new(PatternHandle(made??)));
-        Ok(())
-    })
+    // SAFETY: the array is valid during this call.
+    unsafe { make((world, layout), cells, (first_index, false), pattern) }
+}
+
+/// Like coscatter_pattern_new, but it leaves out any index beyond the array, as `skip_outside` does.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_new_skipping(
+    world: Option<&WorldHandle>,
+    layout: Option<&LayoutHandle>,
+    cells: Array,
+    first_index: u64,
+    pattern: Option<&mut MaybeUninit<Option<Box<PatternHandle>>>>,
+) -> Code {
+    // SAFETY: the array is valid during this call.
+    unsafe { make((world, layout), cells, (first_index, true), pattern) }
 }
 
 /// Collective: like coscatter_scatter, with the pattern's layout, indices and first index, and the same bits.
@@ -151,14 +158,33 @@ pub extern "C" fn coscatter_pattern_free(pattern: Option<Box<PatternHandle>>) {
 }
 
 /// # Safety
+/// `cells` is valid.
+unsafe fn make(
+    (world, layout): (Option<&WorldHandle>, Option<&LayoutHandle>),
+    cells: Array,
+    counting: (u64, bool),
+    pattern: Option<&mut MaybeUninit<Option<Box<PatternHandle>>>>,
+) -> Code {
+    guard(|| {
+        let pattern = cleared(pattern, "pattern")?;
+        let place = (&given(world, "world")?.0, &given(layout, "layout")?.0, counting);
+        // SAFETY: the array is valid during this call, and has the type that it names.
+        let made = unsafe { with_index!(cells.r#type, prepare(place, cells)) };
+        *pattern = Some(Box::new(PatternHandle(made??)));
+        Ok(())
+    })
+}
+
+/// # Safety
 /// `cells` is valid, and holds `I`s.
 unsafe fn prepare<I: Index>(
-    (world, layout, first_index): (&World, &Layout, u64),
+    (world, layout, (first_index, skips)): (&World, &Layout, (u64, bool)),
     cells: Array,
 ) -> Checked<coscatter::Result<Pattern>> {
     // SAFETY: the caller vouches for it.
     let cells = unsafe { args::items(cells.data.cast::<I>(), cells.count, "cells")?.as_ref() };
-    Ok(world.pattern_with(layout, cells, first_index))
+    let make = if skips { World::pattern_skipping } else { World::pattern_with };
+    Ok(make(world, layout, cells, first_index))
 }
 
 /// # Safety

@@ -11,6 +11,7 @@ __all__ = ["Checkpoint", "Commit", "Halo", "Layout", "Pattern", "Pending", "Pend
 _Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 _Box: TypeAlias = Iterable[slice | range | tuple[int, int]]
 _Order: TypeAlias = Literal["C", "F"]
+_Outside: TypeAlias = Literal["error", "skip"] | None
 _Periodic: TypeAlias = bool | Iterable[bool] | None
 
 def join(comm: Any = None, **settings: str | int | PathLike[str] | None) -> World: ...
@@ -72,8 +73,9 @@ class World:
         deadline: float | None = None,
         first_index: int | None = None,
         stored: bool | None = None,
+        outside: _Outside = None,
     ) -> Scattered: ...
-    def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0) -> Pattern: ...
+    def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0, outside: _Outside = None) -> Pattern: ...
     def halo(self, layout: Layout, ghosts: int | Sequence[int], *, periodic: _Periodic = None) -> Halo: ...
     def shared(self, ids: ArrayLike) -> Halo: ...
     def scatter_from(
@@ -90,6 +92,7 @@ class World:
         deadline: float | None = None,
         first_index: int | None = None,
         stored: bool | None = None,
+        outside: _Outside = None,
     ) -> Scattered: ...
     def begin(
         self,
@@ -104,6 +107,7 @@ class World:
         deadline: float | None = None,
         first_index: int | None = None,
         stored: bool | None = None,
+        outside: _Outside = None,
     ) -> Pending: ...
     def grid(
         self,
@@ -124,7 +128,9 @@ class World:
         tag: int | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
+        outside: _Outside = None,
     ) -> NDArray[Any]: ...
+    def allreduce(self, op: _Op, values: ArrayLike, *, tag: int | None = None, deadline: float | None = None) -> Any: ...
     def checkpoint(
         self, tag: int, rounds: Iterable[Scattered | Commit | int], items: ArrayLike, *, deadline: float | None = None
     ) -> None: ...

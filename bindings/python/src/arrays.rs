@@ -65,7 +65,7 @@ impl<'py> Array<'py> {
     /// The library checks lengths. Only the shape can tell values of (k, n) from (n, k).
     pub fn check_rows(&self, rows: usize, layout: &coscatter::Layout) -> PyResult<()> {
         let (found, components) = (self.shape(), layout.components() as usize);
-        if matches!(found, [_]) || found == [rows, components] {
+        if matches!(found, [] | [_]) || found == [rows, components] {
             return Ok(());
         }
         Err(usage(format!("values has shape {found:?}, not [{rows}, {components}]")))
@@ -88,6 +88,11 @@ impl<'py> Array<'py> {
             self.array = self.array.call_method0("copy")?.cast_into()?;
         }
         Ok(self)
+    }
+
+    /// Whether it is one value, which serves all writes.
+    pub fn is_scalar(&self) -> bool {
+        self.shape.is_empty()
     }
 
     pub fn shape(&self) -> &[usize] {

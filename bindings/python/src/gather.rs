@@ -29,7 +29,12 @@ impl Call<'_, '_> {
         let cells = cells::table(self.cells, layout)?;
         let axes = cells::axes(self.cells).unwrap_or_else(|| vec![self.cells.clone()]);
         let inputs = Vec::from_iter([self.block].into_iter().chain(&axes));
-        let (block, out) = arrays((layout, world.rank()), &inputs, cells.shape()[0], self.out)?;
+        let (block, out) = arrays(
+            (layout, world.rank()),
+            &inputs,
+            (cells.shape()[0], self.keywords.skips_outside()?),
+            self.out,
+        )?;
         let (layout, flat_out) = (block.item.flat_layout(layout), flat_view(&out, block.item)?);
         let checked = Checked { call: self, world, layout, block, cells, flat_out };
         Ok(with_element!(checked.block.ty, gather_with_values(&checked))?.map(|()| out.unbind()))
@@ -40,7 +45,7 @@ impl Call<'_, '_> {
 pub(crate) fn arrays<'py>(
     (layout, rank): (&coscatter::Layout, usize),
     inputs: &[Argument<'_, 'py>],
-    rows: usize,
+    (rows, skips): (usize, bool),
     wanted: Option<Argument<'_, 'py>>,
 ) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
@@ -51,7 +56,9 @@ pub(crate) fn arrays<'py>(
     }
     let (shape, dtype) = (&[rows, components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
     let numpy = py.import("numpy")?;
-    let out = wanted.cloned().map_or_else(|| numpy.call_method1("empty", (shape, &dtype)), Ok)?;
+    let out = wanted
+        .cloned()
+        .map_or_else(|| numpy.call_method1(if skips { "zeros" } else { "empty" }, (shape, &dtype)), Ok)?;
     // A copy would take the values and then be dropped, so nothing is converted.
     let fits = |it: &Bound<'_, PyUntypedArray>| {
         item_of(&it.dtype()) == Some(block.item) && it.is_c_contiguous() && it.shape() == shape

@@ -2,6 +2,7 @@
 //!
 //! The doc comments of classes and methods are their docstrings. Their types are in `coscatter/_native.pyi`.
 
+mod allreduce;
 mod arrays;
 mod cells;
 mod checkpoint;

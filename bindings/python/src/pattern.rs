@@ -23,6 +23,7 @@ pub(crate) struct Pattern {
     rank: usize,
     /// How many cells it was given.
     rows: usize,
+    skips: bool,
     /// The world's.
     deadline: Option<Duration>,
 }
@@ -35,20 +36,21 @@ impl Pattern {
         (world, deadline): (&World, Option<Duration>),
         layout: &coscatter::Layout,
         cells: Argument,
-        first_index: u64,
+        (first_index, skips): (u64, bool),
     ) -> PyResult<Pattern> {
         fn prepare<I: Index + numpy::Element>(
             (py, world, layout): (Python, &World, &coscatter::Layout),
             cells: &Array,
-            first_index: u64,
+            (first_index, skips): (u64, bool),
         ) -> PyResult<coscatter::Pattern> {
             let lent = cells.lend::<I>()?;
             let cells = lent.as_ref();
-            py.detach(|| world.pattern_with(layout, cells, first_index)).map_err(raise)
+            let make = if skips { World::pattern_skipping } else { World::pattern_with };
+            py.detach(|| make(world, layout, cells, first_index)).map_err(raise)
         }
         let (place, cells) = ((cells.py(), world, layout), cells::table(cells, layout)?);
-        let prepared = with_index!(cells.ty, prepare(place, &cells, first_index));
-        Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0], deadline })
+        let prepared = with_index!(cells.ty, prepare(place, &cells, (first_index, skips)));
+        Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0], skips, deadline })
     }
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
@@ -79,7 +81,7 @@ fn scatter<T: Value>(
     let mut out = Output::new(keywords.out, item, pattern.prepared.layout(), pattern.rank)?;
     let (op, lent) = (convert::op(&op.str()?.to_cow()?)?, values.lend::<T>()?);
     item.check(op).map_err(usage)?;
-    let values = lent.as_ref();
+    let (options, values) = (options.single_value(values.is_scalar()), lent.as_ref());
     let result = waiting::interruptibly(py, |go_on| {
         out.take(item.flat_pattern(&pattern.prepared).scatter_while(op, values, options, Some(go_on))?)
     });
@@ -92,7 +94,8 @@ fn begin<T: Value>(
     values: &Array,
     keywords: &Keywords,
 ) -> PyResult<coscatter::Result<Pending>> {
-    let (item, options) = (values.item, keywords.untimed_options::<T>(values.item)?);
+    let (item, options) =
+        (values.item, keywords.untimed_options::<T>(values.item)?.single_value(values.is_scalar()));
     let out = Output::new(keywords.out, item, pattern.prepared.layout(), pattern.rank)?;
     let (op, deadline) = (convert::op(&op.str()?.to_cow()?)?, keywords.deadline()?.or(pattern.deadline));
     item.check(op).map_err(usage)?;
@@ -123,7 +126,7 @@ impl Pattern {
         deadline: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Scattered> {
-        let keywords = Keywords { out, stored, tag, fill, deadline, first_index: None };
+        let keywords = Keywords { out, stored, tag, fill, deadline, ..Keywords::default() };
         self.unless_refused(op.py(), keywords, || {
             let values = Array::new(values, "values")?;
             values.check_rows(self.rows, self.prepared.layout())?;
@@ -144,7 +147,7 @@ impl Pattern {
         deadline: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
-        let (py, keywords) = (op.py(), Keywords { out, stored, tag, fill, deadline, first_index: None });
+        let (py, keywords) = (op.py(), Keywords { out, stored, tag, fill, deadline, ..Keywords::default() });
         let deadline = keywords.deadline_if_sound().or(self.deadline);
         let stay = waiting::for_room(py, deadline, |patience| self.prepared.await_dropped(patience))?;
         let begun = converted(py, || {
@@ -168,9 +171,10 @@ impl Pattern {
         tag: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { out: None, stored: None, tag, fill: None, deadline, first_index: None };
+        let keywords = Keywords { tag, deadline, ..Keywords::default() };
         self.unless_refused(block.py(), keywords, || {
-            let (block, out) = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out)?;
+            let (block, out) =
+                gather::arrays((self.prepared.layout(), self.rank), &[block], (self.rows, self.skips), out)?;
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
         })
     }

@@ -30,6 +30,7 @@ pub(crate) struct Keywords<'a, 'py> {
     pub deadline: Option<Argument<'a, 'py>>,
     pub first_index: Option<Argument<'a, 'py>>,
     pub stored: Option<Argument<'a, 'py>>,
+    pub outside: Option<Argument<'a, 'py>>,
     /// That of a scatter.
     pub out: Option<Argument<'a, 'py>>,
 }
@@ -45,9 +46,19 @@ impl Keywords<'_, '_> {
         let options = Options::new()
             .of_items(item)
             .stored(extract(self.stored, "stored")?.unwrap_or(true))
+            .skip_outside(self.skips_outside()?)
             .tag(self.tag()?)
             .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
         Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))
+    }
+
+    pub fn skips_outside(&self) -> PyResult<bool> {
+        let Some(given) = self.outside else { return Ok(false) };
+        match &*given.str()?.to_cow()? {
+            "error" => Ok(false),
+            "skip" => Ok(true),
+            _ => Err(usage(format!(r#"outside is {given:?}, not "error" or "skip""#))),
+        }
     }
 
     pub fn tag(&self) -> PyResult<u64> {
@@ -100,7 +111,7 @@ fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
 
 fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun {
     let Checked { call, world, layout, cells, values, deadline, stay } = checked;
-    let options = call.keywords.untimed_options(values.item)?;
+    let options = call.keywords.untimed_options(values.item)?.single_value(values.is_scalar());
     let op = convert::op(&call.op.str()?.to_cow()?)?;
     values.item.check(op).map_err(usage)?;
     let out = Output::new(call.keywords.out, values.item, layout, world.rank())?;

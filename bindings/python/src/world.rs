@@ -1,5 +1,6 @@
 //! One rank's handle on its job.
 
+use crate::allreduce::allreduce;
 use crate::checkpoint::{self, Checkpoint};
 use crate::convert;
 use crate::errors::{add_cause, converted, raise, usage};
@@ -105,6 +106,8 @@ impl World {
     /// As in `np.add.at`, a tuple of NumPy arrays such as `(i, j)` has one array for each axis, and is copied. Any other
     /// tuple has a row for each cell, and is refused if it has as many rows as axes.
     ///
+    /// A scalar in place of `values` serves all writes. With `outside="skip"` an index that is out of range is left out.
+    ///
     /// A sum also takes complex values, whose fill must have equal parts. "minloc" and "maxloc" take and give
     /// values with payloads: see `located`. Among equal values the least payload wins. An untouched cell has
     /// the fill as its value, and the greatest integer as its payload.
@@ -117,7 +120,7 @@ impl World {
     ///
     /// `out` takes this rank's whole block, and is laid out as for `merge_into`. It is written only by a call, or a `wait`,
     /// that gives a result. That has values of its own, which later changes of `out` leave alone.
-    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None, outside = None))]
     fn scatter<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -130,8 +133,9 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index, outside };
         let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
         pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py(), false))
@@ -144,7 +148,7 @@ impl World {
     /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that
     /// exist already, against the larger array of which one is a slice, or against compiled code.
     /// Don't write through those: each write then still counts once, as it was read, or the round fails as bad input.
-    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
+    #[pyo3(signature = (layout, op, cells, values, *, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None, outside = None))]
     fn begin<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -157,8 +161,9 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
-        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index, outside };
         self.begin_call(Call { layout, op, cells, values, keywords }, true)
     }
 
@@ -168,7 +173,7 @@ impl World {
     /// Ranges grow until each gives about 250,000 values. The callback runs on this thread, and may not call the world.
     /// Writes that don't fit the pool are asked for several times: a range must then give the same ones in the same order.
     /// If it does not, or raises an exception, all ranks raise RoundFailed, here with that exception as its cause.
-    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None))]
+    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None, outside = None))]
     fn scatter_from<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -182,18 +187,26 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let keywords = Keywords { out, stored, tag, fill, deadline, first_index };
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index, outside };
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.run(&world, self.deadline))?
     }
 
     /// Prepares `cells` that stay the same for many rounds. They are not needed afterwards. Not collective.
-    /// An index outside the layout fails, on all ranks, every round that uses the pattern.
-    #[pyo3(signature = (layout, cells, *, first_index = 0))]
-    fn pattern(&self, layout: &Layout, cells: Argument, first_index: u64) -> PyResult<Pattern> {
-        Pattern::new((&*self.joined()?, self.deadline), &layout.0, cells, first_index)
+    /// An index outside the layout fails, on all ranks, every round that uses the pattern, unless `outside` is "skip".
+    #[pyo3(signature = (layout, cells, *, first_index = 0, outside = None))]
+    fn pattern(
+        &self,
+        layout: &Layout,
+        cells: Argument,
+        first_index: u64,
+        outside: Option<Argument>,
+    ) -> PyResult<Pattern> {
+        let skips = Keywords { outside, ..Keywords::default() }.skips_outside()?;
+        Pattern::new((&*self.joined()?, self.deadline), &layout.0, cells, (first_index, skips))
     }
 
     /// The halo of arrays that hold this rank's box, and so many layers of `ghosts` on both sides of each axis. Not collective.
@@ -245,8 +258,8 @@ impl World {
     /// Contiguous arrays are not copied, and are read-only meanwhile. The other arguments are as for `scatter`.
     ///
     /// The values are put in `out`, if it is given. After an error it may hold anything; but it is whole
-    /// if a round that was in doubt turns out to have committed.
-    #[pyo3(signature = (layout, block, cells, *, out = None, tag = None, deadline = None, first_index = None))]
+    /// if a round that was in doubt turns out to have committed. A skipped index leaves its part of `out` as it is, or 0.
+    #[pyo3(signature = (layout, block, cells, *, out = None, tag = None, deadline = None, first_index = None, outside = None))]
     fn gather<'py>(
         &self,
         layout: Argument<'_, 'py>,
@@ -256,11 +269,28 @@ impl World {
         tag: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let keywords = Keywords { out: None, stored: None, tag, fill: None, deadline, first_index };
+        let keywords = Keywords { out: None, stored: None, tag, fill: None, deadline, first_index, outside };
         let call = gather::Call { layout, block, cells, out, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.gather(&world))?
+    }
+
+    /// Collective: merges the `values` of all ranks, item by item, and gives every rank the result, in the same shape.
+    ///
+    /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two.
+    /// If one rank is left in doubt, all must call again.
+    #[pyo3(signature = (op, values, *, tag = None, deadline = None))]
+    fn allreduce<'py>(
+        &self,
+        op: Argument<'_, 'py>,
+        values: Argument<'_, 'py>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (world, keywords) = (self.joined()?, Keywords { tag, deadline, ..Keywords::default() });
+        self.unless_refused(op.py(), keywords, || allreduce(&world, op, values, keywords))?
     }
 
     /// Collective: commits this rank's `items`, on its disk and its partner's, together with the scatters in `rounds`.

@@ -354,6 +354,45 @@ impl Layout {
         Ok(())
     }
 
+    /// Gives `visit` each longest run of the `positions` whose `indices` name cells.
+    pub fn for_runs_inside(
+        &self,
+        (indices, first_index): (Cells, u64),
+        positions: Range<usize>,
+        visit: &mut dyn FnMut(Range<usize>),
+    ) {
+        fn each<I: Copy + Into<i128>>(
+            (all, first_index): (&[I], u64),
+            lasts: &[u64],
+            positions: Range<usize>,
+            visit: &mut dyn FnMut(Range<usize>),
+        ) {
+            let is_beyond =
+                |(&index, &last): (&I, &u64)| (index.into() as u64).wrapping_sub(first_index) > last;
+            let mut start = positions.start;
+            for (at, cell) in positions.clone().zip(all[start * lasts.len()..].chunks_exact(lasts.len())) {
+                if cell.iter().zip(lasts).any(is_beyond) {
+                    (start < at).then(|| visit(start..at));
+                    start = at + 1;
+                }
+            }
+            (start < positions.end).then(|| visit(start..positions.end));
+        }
+        if self.cells() == 0 {
+            return;
+        }
+        let last = |axis: usize| {
+            self.shape().get(axis).filter(|_| !self.periodic[axis]).map_or(u64::MAX, |it| it - 1)
+        };
+        let lasts = &std::array::from_fn::<_, AXES, _>(last)[..self.dimensions()];
+        match indices {
+            Cells::U32(all) => each((all, first_index), lasts, positions, visit),
+            Cells::U64(all) => each((all, first_index), lasts, positions, visit),
+            Cells::I32(all) => each((all, first_index), lasts, positions, visit),
+            Cells::I64(all) => each((all, first_index), lasts, positions, visit),
+        }
+    }
+
     /// Like [`number`](Self::number), but quicker if most of the cells lie in the block of `rank`.
     #[doc(hidden)]
     #[inline(always)]

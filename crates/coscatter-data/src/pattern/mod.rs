@@ -39,6 +39,22 @@ impl Pattern {
         })
     }
 
+    /// The same, but an index beyond the array is left out. Its values are not read, nor its part of an output written.
+    pub fn skipping(job: (&JobConfig, Host), layout: &Layout, cells: Cells, first_index: u64) -> Pattern {
+        let number = |first: usize, out: &mut [u64]| {
+            let mut numbered = Ok(());
+            out.fill(Order::SKIPPED);
+            layout.for_runs_inside((cells, first_index), first..first + out.len(), &mut |run| {
+                let out = &mut out[run.start - first..run.end - first];
+                layout.number(cells, first_index, run.start, out).unwrap_or_else(|bad| numbered = Err(bad));
+            });
+            numbered
+        };
+        Pattern::of(job, (layout.clone(), first_index), |job| {
+            Order::new(job, layout, layout.checked_count(cells)?, number)
+        })
+    }
+
     /// The same indices, for cells of so many `components`. It takes about as long as [`new`](Self::new).
     pub fn with_components(&self, components: u32) -> Pattern {
         let layout = &self.layout.clone().with_components(components);

@@ -3,7 +3,7 @@
 //! One permutation of all values would miss the cache once for each. So the values are cut into *chunks* that fit the
 //! cache, and each has a permutation of its own, of 16 bits a value. In it, each tile's values form one *stretch*.
 //!
-//! Invariant: a chunk's stretches are in the order of their tiles, and hold each of its values once.
+//! Invariant: a chunk's stretches are in the order of their tiles, and hold each of its values once, unless that is skipped.
 
 use crate::combine::Pick;
 use crate::flow::budget;
@@ -30,7 +30,9 @@ pub(crate) struct Order {
     pub indices: usize,
     /// The position of each tile that has values, in order, and how many.
     pub(super) tiles: Vec<(u64, usize)>,
-    /// Chunk after chunk.
+    /// How many values are not skipped.
+    values: usize,
+    /// Chunk after chunk. Each ends with one that means nothing for each value that is skipped.
     pub(super) picks: Vec<Pick>,
     pub(super) stretches: Vec<Stretch>,
     /// By chunk: its first stretch.
@@ -51,6 +53,9 @@ fn check_room_for_sample() -> Result<(), ExchangeError> {
 }
 
 impl Order {
+    /// The cell of an index that is left out.
+    pub const SKIPPED: u64 = u64::MAX;
+
     /// `number` gives the cells of the `indices`, from some position on. The layout must suit the job.
     pub fn new(
         (job_config, host): (&JobConfig, Host),
@@ -65,18 +70,23 @@ impl Order {
         // The ranks of a host need one hash, whenever each of them makes its pattern.
         let mut sampler = is_sampled.then(|| Sampler::new(host, Round(0), indices));
         let (tiles, picks, stretches, firsts) = Default::default();
-        let mut order = Order { tiling, indices, tiles, picks, stretches, firsts, sample: None };
+        let mut order = Order { tiling, indices, tiles, values: 0, picks, stretches, firsts, sample: None };
         reserve(&mut order.picks, indices.saturating_mul(layout.components() as usize))?;
 
         let (mut read, mut numbers, mut positions, mut tiles) = (0, [0; BATCH], Vec::new(), Vec::new());
         while read < indices || !positions.is_empty() {
             while read < indices && positions.len() < CHUNK_VALUES {
-                let (numbers, before) = (&mut numbers[..BATCH.min(indices - read)], positions.len());
+                let numbers = &mut numbers[..BATCH.min(indices - read)];
                 number(read, numbers)?;
-                sampler.iter_mut().for_each(|sampler| sampler.add_all(numbers));
                 reserve(&mut positions, numbers.len() * layout.components() as usize)?;
-                positions.resize(before + numbers.len() * layout.components() as usize, 0);
-                order.tiling.locate(numbers, &mut positions[before..]);
+                for run in numbers.chunk_by(|a, b| (*a == Order::SKIPPED) == (*b == Order::SKIPPED)) {
+                    let before = positions.len();
+                    positions.resize(before + run.len() * layout.components() as usize, Order::SKIPPED);
+                    if run[0] != Order::SKIPPED {
+                        sampler.iter_mut().for_each(|sampler| sampler.add_all(run));
+                        order.tiling.locate(run, &mut positions[before..]);
+                    }
+                }
                 read += numbers.len();
             }
             let count = positions.len().min(CHUNK_VALUES);
@@ -94,7 +104,8 @@ impl Order {
     fn add_chunk(&mut self, positions: &[u64], tiles: &mut Vec<u64>) -> Result<(), ExchangeError> {
         let (mask, mut sorted) = (self.tiling.slots() as u64 - 1, Vec::new());
         reserve(&mut sorted, positions.len()).and_then(|()| reserve(&mut self.firsts, 1))?;
-        sorted.extend(positions.iter().zip(0u32..));
+        sorted.extend(positions.iter().zip(0u32..).filter(|it| *it.0 != Order::SKIPPED));
+        self.values += sorted.len();
         // Not by slot: a merger adds fastest if the writes to one cell lie apart. A stable sort would allocate, and could abort.
         sorted.sort_unstable_by_key(|&(position, place)| (position & !mask, place));
         self.firsts.push(self.stretches.len());
@@ -108,6 +119,7 @@ impl Order {
                 |&(at, place): &(&u64, u32)| Pick { place: place as u16, offset: (start + at - tile) as u16 };
             self.picks.extend(same.iter().map(pick));
         }
+        self.picks.extend((sorted.len()..positions.len()).map(|_| Pick { place: 0, offset: 0 }));
         Ok(())
     }
 
@@ -129,17 +141,20 @@ impl Order {
 
     /// The cell of each index.
     pub fn cells(&self) -> Result<Vec<u64>, ExchangeError> {
-        let (layout, mut cells, mut picks) =
-            (self.tiling.layout(), Vec::new(), self.picks.iter().enumerate());
+        let (layout, mut cells) = (self.tiling.layout(), Vec::new());
         reserve(&mut cells, self.indices)?;
-        cells.resize(self.indices, 0);
+        cells.resize(self.indices, Order::SKIPPED);
         let (components, mask) = (layout.components() as usize, self.tiling.slots() as u64 - 1);
-        for stretch in &self.stretches {
-            let (owner, start) = self.place(stretch.tile as usize);
-            for (at, pick) in picks.by_ref().take(stretch.picks as usize) {
-                let (value, offset) =
-                    (at - at % CHUNK_VALUES + usize::from(pick.place), start | u64::from(pick.offset) & mask);
-                cells[value / components] = layout.block(owner.index()).start + offset / components as u64;
+        for (chunk, stretches) in (0..self.firsts.len()).map(|nth| self.chunk(nth)) {
+            let mut picks = self.picks[chunk.clone()].iter();
+            for stretch in &self.stretches[stretches] {
+                let (owner, start) = self.place(stretch.tile as usize);
+                for pick in picks.by_ref().take(stretch.picks as usize) {
+                    let (value, offset) =
+                        (chunk.start + usize::from(pick.place), start | u64::from(pick.offset) & mask);
+                    cells[value / components] =
+                        layout.block(owner.index()).start + offset / components as u64;
+                }
             }
         }
         Ok(cells)
@@ -148,12 +163,12 @@ impl Order {
     /// The values of a chunk, and its stretches.
     pub(super) fn chunk(&self, nth: usize) -> (Range<usize>, Range<usize>) {
         let end = self.firsts.get(nth + 1).copied().unwrap_or(self.stretches.len());
-        (nth * CHUNK_VALUES..self.values().min((nth + 1) * CHUNK_VALUES), self.firsts[nth]..end)
+        (nth * CHUNK_VALUES..self.picks.len().min((nth + 1) * CHUNK_VALUES), self.firsts[nth]..end)
     }
 
-    /// How many values a round needs.
+    /// How many values a round moves.
     pub fn values(&self) -> usize {
-        self.picks.len()
+        self.values
     }
 
     /// The owner of one of its tiles, and where that begins in the block.

@@ -240,8 +240,10 @@ impl Replay {
         lot.chunks += 1;
         let tiles = lot.first_tile..lot.first_tile + lot.shares.len();
         let share_at = move |at: usize| number_in(&tiles, stretches.get(at)?.tile);
-        let (before, takes_all) =
-            (cursor.pick, cursor.pick == 0 && self.picked.values() == 0 && share_at(end - 1).is_some());
+        let (before, takes_all) = (
+            cursor.pick,
+            cursor.pick == 0 && self.picked.values() == 0 && share_at(end.wrapping_sub(1)).is_some(),
+        );
         cpu::at_full_speed(
             #[inline(always)]
             || {

@@ -3,6 +3,7 @@
 use crate::api::input::{Index, Owner};
 use crate::api::options::Options;
 use crate::api::pending::{Pending, Stay};
+use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::spare;
@@ -62,7 +63,9 @@ impl World {
     ) -> Result<Pending<T>> {
         spare::make_room();
         let (owner, input) = Owner::new(cells, values, options.first_index);
-        self.expect_scatter(layout, input.writes().values.shape().1);
+        let input =
+            Rewriting::new(&options, layout, input.writes().values).apply((&self.job_config, layout), input);
+        self.expect_scatter(layout, input.expected_values().unwrap_or(input.writes().values.shape().1));
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         self.begin_call((call, stay), layout.clone(), options.deadline, Some(owner))
     }

@@ -8,6 +8,7 @@
 use crate::api::input::{Borrowed, Index, Owner};
 use crate::api::options::Options;
 use crate::api::pending::{Pending, Stay};
+use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::spare;
@@ -34,13 +35,21 @@ impl World {
     ) -> Result<Pending<T>> {
         spare::make_room();
         let (owner, lent) = Owner::typed(cells, values, options.first_index);
-        self.expect_scatter(layout, lent.writes().values.shape().1);
+        let rewriting = Rewriting::new(&options, layout, lent.writes().values);
+        let lengths = match rewriting.has_row() {
+            true => layout.checked_count(lent.writes().cells).map(|_| 0),
+            false => lent.writes().check_lengths(layout).map(|()| layout.components() as usize),
+        };
         let room_bytes = self.job_config.copy_bytes() / (self.job_config.keep as usize - 1);
-        let input: Box<dyn Input> = match lent.writes().check_lengths(layout) {
-            Ok(()) => Box::new(Checked::new(lent, layout, room_bytes, self.job_config.chunk_bytes())),
+        let input: Box<dyn Input> = match lengths {
+            Ok(components) => {
+                Box::new(Checked::new(lent, (layout, components), room_bytes, self.job_config.chunk_bytes()))
+            }
             // The round fails before any item is read.
             Err(_) => Box::new(lent),
         };
+        let input = rewriting.apply((&self.job_config, layout), input);
+        self.expect_scatter(layout, input.expected_values().unwrap_or(input.writes().values.shape().1));
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         self.begin_call((call, Stay::Open), layout.clone(), options.deadline, Some(owner))
     }
@@ -125,6 +134,7 @@ unsafe fn copy_by_kernel(from: *const u8, to: *mut u8, bytes: usize) -> bool {
 struct Checked<I, T> {
     cells: Array<I>,
     values: Array<T>,
+    expected_values: usize,
     first_index: u64,
     /// All writes, those of a chunk, and those that this reading has given.
     writes: usize,
@@ -137,17 +147,23 @@ struct Checked<I, T> {
 }
 
 impl<I: Index, T: Element> Checked<I, T> {
-    /// It holds at most `room_bytes`, or one write. The lengths must fit the layout.
-    fn new(lent: Borrowed<I, T>, layout: &Layout, room_bytes: usize, chunk_bytes: usize) -> Self {
+    /// It holds at most `room_bytes`, or one write. It takes so many `components` for each cell, which the values must have.
+    fn new(
+        lent: Borrowed<I, T>,
+        (layout, components): (&Layout, usize),
+        room_bytes: usize,
+        chunk_bytes: usize,
+    ) -> Self {
         let (cells, values) = lent.slices();
-        let (indices, components) = (layout.dimensions(), layout.components() as usize);
+        let indices = layout.dimensions();
         let (writes, write_bytes) =
             (cells.len() / indices, indices * size_of::<I>() + components * size_of::<T>());
         let is_whole = writes <= room_bytes / write_bytes;
         let chunk_writes = if is_whole { writes } else { (room_bytes.min(chunk_bytes) / write_bytes).max(1) };
         let mut input = Checked {
             cells: Array::new(cells, indices, is_whole),
-            values: Array::new(values, components, is_whole),
+            values: Array::new(&values[..writes * components], components, is_whole),
+            expected_values: writes * layout.components() as usize,
             first_index: lent.writes().first_index,
             writes,
             chunk_writes,
@@ -186,7 +202,7 @@ impl<I: Index, T: Element> Input for Checked<I, T> {
     }
 
     fn expected_values(&self) -> Option<usize> {
-        self.lent.as_ref().map(|_| self.values.original.len())
+        self.lent.as_ref().map(|_| self.expected_values)
     }
 
     fn next_chunk(&mut self) -> Result<Next, BadInput> {

@@ -63,6 +63,11 @@ impl World {
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
+        if options.skips_outside {
+            return self
+                .pattern_skipping(layout, cells, options.first_index)?
+                .gather_while(block, out, options, go_on);
+        }
         let _call = crate::OneCall::enter();
         let block = padded::inside((layout, self.rank()), &options.ghosts, block);
         let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;

@@ -1,5 +1,6 @@
 //! The public calls.
 
+mod allreduce;
 mod begin;
 pub(crate) mod checked_input;
 pub(crate) mod checkpoint;
@@ -17,5 +18,6 @@ pub(crate) mod pattern;
 pub(crate) mod pending;
 pub(crate) mod read;
 mod redistribute;
+mod rewritten;
 pub(crate) mod scattered;
 pub(crate) mod world;

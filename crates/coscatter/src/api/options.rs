@@ -19,6 +19,8 @@ pub struct Options<T> {
     pub(crate) deadline: Option<Duration>,
     pub(crate) first_index: u64,
     pub(crate) ghosts: [u64; 4],
+    pub(crate) skips_outside: bool,
+    pub(crate) has_single_value: bool,
     is_complex: bool,
     is_stored: bool,
 }
@@ -31,6 +33,8 @@ impl<T: Element> Default for Options<T> {
             deadline: None,
             first_index: 0,
             ghosts: [0; 4],
+            skips_outside: false,
+            has_single_value: false,
             is_complex: false,
             is_stored: true,
         }
@@ -83,6 +87,33 @@ impl<T: Element> Options<T> {
     /// ```
     pub fn stored(self, is_stored: bool) -> Self {
         Options { is_stored, ..self }
+    }
+
+    /// Whether an index beyond the array, such as -1, is left out with its values. By default it is bad input. Ranks may differ.
+    ///
+    /// A gather leaves that part of its output as it is, and takes the memory of a [`Pattern`](crate::Pattern) meanwhile.
+    /// A pattern's rounds ignore this: see [`World::pattern_skipping`](crate::World::pattern_skipping).
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Options, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let options = Options::new().skip_outside(true).single_value(true);
+    /// let counts = world.scatter_with(&Layout::blocks(2, 1), Sum, &[1, -1, 1, 2], &[1], options)?;
+    /// assert_eq!(counts.local(), [0, 2]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn skip_outside(self, skips_outside: bool) -> Self {
+        Options { skips_outside, ..self }
+    }
+
+    /// Whether the array of values has only one, or those of one cell, which serve all writes. Ranks may differ.
+    pub fn single_value(self, has_single_value: bool) -> Self {
+        Options { has_single_value, ..self }
+    }
+
+    /// For a round whose indices and layout are the library's own.
+    pub(crate) fn without_indices(self) -> Self {
+        Options { tag: self.tag, deadline: self.deadline, is_complex: self.is_complex, ..Options::new() }
     }
 
     /// The block of a gather is the inside of an array that has so many layers of ghosts on both sides of each axis.

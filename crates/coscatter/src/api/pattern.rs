@@ -5,6 +5,7 @@ use crate::api::item::Item;
 use crate::api::options::Options;
 use crate::api::padded;
 use crate::api::pending::{Pending, Stay};
+use crate::api::rewritten::copies_in_a_cell;
 use crate::api::scattered::Scattered;
 use crate::error::{Error, Result};
 use crate::os::spare;
@@ -71,6 +72,18 @@ impl Pattern {
         self.requests.expect_scatter(&self.job_config, self.layout(), values);
     }
 
+    /// A copy of a single value for each write, since a replay reads the values in any order.
+    fn spread<T: Element>(&self, values: &[T], options: &Options<T>) -> Result<Option<Vec<T>>, &'static str> {
+        if !options.has_single_value || copies_in_a_cell(self.layout(), values.len()).is_none() {
+            return Ok(None);
+        }
+        let (mut all, count) = (Vec::new(), self.indices() * self.layout().components() as usize);
+        all.try_reserve_exact(count)
+            .map_err(|_| "there is no memory for a copy of its value for each write")?;
+        all.extend(values.iter().cycle().take(count));
+        Ok(Some(all))
+    }
+
     /// Like [`World::scatter`](crate::World::scatter), with this pattern's layout and indices. Collective.
     ///
     /// # Errors
@@ -99,6 +112,9 @@ impl Pattern {
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Scattered<T>> {
         let _call = crate::OneCall::enter();
+        let spread =
+            self.spread(values, &options).map_err(|why| self.refuse_within(why, options.deadline))?;
+        let values = spread.as_deref().unwrap_or(values);
         self.expect(values.len());
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
         let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
@@ -128,7 +144,12 @@ impl Pattern {
     ) -> Result<Pending<T>> {
         spare::make_room();
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
-        let (owner, input) = Owner::new::<u32, T>([], values, pattern.first_index());
+        let spread = if options.has_single_value { self.spread(values.as_ref(), &options) } else { Ok(None) };
+        let (owner, input) = match spread {
+            Ok(None) => Owner::new::<u32, T>([], values, pattern.first_index()),
+            Ok(Some(all)) => Owner::new::<u32, T>([], all, pattern.first_index()),
+            Err(why) => return self.begin_call((Call::refusal(why), stay), options.deadline, None),
+        };
         self.expect(input.writes().values.shape().1);
         self.begin_call((Call::Patterned { spec, pattern, input }, stay), options.deadline, Some(owner))
     }

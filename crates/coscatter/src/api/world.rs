@@ -4,6 +4,7 @@ use crate::api::input::{self, Index};
 use crate::api::item::Item;
 use crate::api::options::Options;
 use crate::api::pattern::Pattern;
+use crate::api::rewritten::Rewriting;
 use crate::api::scattered::{Commit, Scattered};
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::Joining;
@@ -12,7 +13,7 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{CheckpointRecord, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
+use coscatter_base::{Cells, CheckpointRecord, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
 use coscatter_core::CheckpointIndex;
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
@@ -233,8 +234,10 @@ impl World {
         options: Options<T>,
     ) -> Result<Scattered<T>> {
         let _call = crate::OneCall::enter();
-        self.expect_scatter(layout, values.len());
+        self.expect_scatter(layout, values.len().max(cells.len() / layout.dimensions()));
         let answer = input::lend(cells, values, options.first_index, |input| {
+            let input =
+                Rewriting::new(&options, layout, T::values(values)).apply((&self.job_config, layout), input);
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
             self.call(call, options.deadline)
         })?;
@@ -252,12 +255,26 @@ impl World {
 
     /// Like [`pattern`](World::pattern), with the index that means cell 0: see [`Options::first_index`].
     pub fn pattern_with<I: Index>(&self, layout: &Layout, cells: &[I], first_index: u64) -> Result<Pattern> {
+        self.prepare(layout, input::cells(cells), (first_index, false))
+    }
+
+    /// Like [`pattern_with`](World::pattern_with), but it leaves out any index beyond the array: see [`Options::skip_outside`].
+    pub fn pattern_skipping<I: Index>(
+        &self,
+        layout: &Layout,
+        cells: &[I],
+        first_index: u64,
+    ) -> Result<Pattern> {
+        self.prepare(layout, input::cells(cells), (first_index, true))
+    }
+
+    fn prepare(&self, layout: &Layout, cells: Cells, (first_index, skips): (u64, bool)) -> Result<Pattern> {
+        let make = if skips { coscatter_data::Pattern::skipping } else { coscatter_data::Pattern::new };
         let (requests, host) = (self.engine.requests.clone(), self.host());
         requests.commit_state()?;
         spare::make_room();
-        let prepared = crate::with_default_floats(|| {
-            coscatter_data::Pattern::new((&self.job_config, host), layout, input::cells(cells), first_index)
-        });
+        let prepared =
+            crate::with_default_floats(|| make((&self.job_config, host), layout, cells, first_index));
         Ok(Pattern::new(requests, (self.rank, self.job_config), prepared))
     }
 

@@ -6,6 +6,7 @@ use super::queue::{Buffer, Queue, Reader};
 use super::ranges::Ranges;
 use crate::api::input::Index;
 use crate::api::options::Options;
+use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::signals::Blocked;
@@ -254,6 +255,8 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
             let first_index = options.first_index;
             let input =
                 Box::new(Reader { queue: queue.clone(), in_hand, first_index, is_whole, has_ended: false });
+            let input =
+                Rewriting::new(&options, layout, T::values(&[])).apply((&world.job_config, layout), input);
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
             let ticket = requests.open(|ticket| Request::Begin(ticket, call));
             // A caller who has nothing more to make may drive the engine itself.

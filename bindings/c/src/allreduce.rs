@@ -1,0 +1,55 @@
+//! A reduction whose result every rank gets.
+
+use crate::args::{self, Checked, given};
+use crate::array::Array;
+use crate::codes::{OpCode, op_of};
+use crate::error::{Code, guard};
+use crate::lent_blocks::writeable;
+use crate::options::Options;
+use crate::world::WorldHandle;
+use coscatter::{Element, Item, Op, World, with_element};
+use std::ffi::c_void;
+
+/// Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
+/// same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
+/// It stores nothing. A few values take one round, and many take two. If one rank is left in doubt, all must call again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_allreduce(
+    world: Option<&WorldHandle>,
+    op: OpCode,
+    values: Array,
+    out: *mut c_void,
+    options: Option<&Options>,
+) -> Code {
+    guard(|| {
+        let world = &given(world, "world")?.0;
+        let checked = || {
+            let (op, (item, values), options) =
+                (op_of(op)?, values.flat()?, options.copied().unwrap_or_default());
+            item.check(op)?;
+            // SAFETY: the arrays are valid during this call, and have the type that `values` names.
+            unsafe { with_element!(item.ty(), reduce((world, op), (item, values), out, options)) }
+        };
+        Ok(checked().unwrap_or_else(|why| Err(world.refuse_within(&why, Options::deadline_of(options))))?)
+    })
+}
+
+/// # Safety
+/// `values` and `out` hold equally many `T`s.
+unsafe fn reduce<T: Element>(
+    (world, op): (&World, Op),
+    (item, values): (Item, Array),
+    out: *mut c_void,
+    options: Options,
+) -> Checked<coscatter::Result<()>> {
+    let out = args::items(out.cast::<T>(), values.count, "out")?;
+    let mut out = writeable(out).map_err(|why| why.replace("`values`", "`out`"))?;
+    let (values, options) =
+        (args::items(values.data.cast::<T>(), values.count, "values")?, options.without_fill()?);
+    // SAFETY: the caller vouches for both arrays, and the first is no longer in use when the second is.
+    Ok(unsafe {
+        world
+            .allreduce_with(op, values.as_ref(), options.of_items(item))
+            .map(|all| out.as_mut().copy_from_slice(&all))
+    })
+}

@@ -1,0 +1,54 @@
+//! A reduction whose result every rank gets.
+
+use crate::api::options::Options;
+use crate::api::world::World;
+use crate::error::Result;
+use coscatter_base::{Layout, Op};
+use coscatter_data::combine::Element;
+
+/// Up to so many values fit one cell, and up to so many writes a rank cost less than a second round.
+const MOST_COMPONENTS: usize = 1024;
+const MOST_WRITES: usize = 1 << 15;
+
+/// Reductions.
+impl World {
+    /// Merges the `values` of all ranks, item by item, and gives every rank the result. Collective.
+    ///
+    /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two.
+    ///
+    /// # Errors
+    /// Those of a [scatter](World::scatter). If one rank is left in doubt, all must call again.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// assert_eq!(world.allreduce(Sum, &[0.5])?, [0.5 * world.size() as f64]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn allreduce<T: Element>(&self, op: Op, values: &[T]) -> Result<Vec<T>> {
+        self.allreduce_with(op, values, Options::new())
+    }
+
+    /// Like [`allreduce`](World::allreduce), with a tag or a deadline. Collective.
+    pub fn allreduce_with<T: Element>(&self, op: Op, values: &[T], options: Options<T>) -> Result<Vec<T>> {
+        let (_call, requests, ranks) = (crate::OneCall::enter(), &self.engine.requests, self.size());
+        let (mut out, options) = (requests.output(values.len())?, options.without_indices().stored(false));
+        let cells = |count: usize| {
+            let mut cells = requests.output::<u64>(count)?;
+            cells.iter_mut().zip(0..).for_each(|(cell, number)| *cell = number);
+            Result::Ok((Layout::blocks(count as u64, ranks), cells))
+        };
+        if (1..=MOST_COMPONENTS.min(MOST_WRITES / ranks)).contains(&values.len()) {
+            let (layout, cells) = cells(ranks)?;
+            let layout = layout.with_components(values.len() as u32);
+            self.scatter_into(&layout, op, &cells, &values.repeat(ranks), &mut out, options)?;
+        } else {
+            let (layout, cells) = cells(values.len() / op.operand_entries())?;
+            let layout = layout.with_components(op.operand_entries() as u32);
+            let parts = self.scatter_with(&layout, op, &cells, values, options)?;
+            let mine = parts.try_local().map_err(|error| self.refuse(&error.to_string()))?;
+            self.gather_into(&layout, mine, &cells, &mut out, options)?;
+        }
+        Ok(out)
+    }
+}
