@@ -21,19 +21,25 @@ module coscatter_grids
   end type
 
   interface
-    integer(c_int32_t) function c_layout_grid(world, grid, mine, layout) bind(C, name='coscatter_layout_grid')
+    integer(c_int32_t) function c_layout_grid(world, grid, mine, count, gaps, layout) &
+      bind(C, name='coscatter_layout_grid_boxes')
       import
       type(c_ptr), value :: world
       type(c_grid), intent(in) :: grid
-      type(c_box), intent(in) :: mine
+      type(c_box), intent(in) :: mine(*)
+      integer(c_size_t), value :: count
+      logical(c_bool), value :: gaps
       type(c_ptr), intent(out) :: layout
     end function
 
-    integer(c_int32_t) function c_layout_boxes(grid, boxes, ranks, layout) bind(C, name='coscatter_layout_boxes')
+    integer(c_int32_t) function c_layout_boxes(grid, boxes, counts, ranks, gaps, layout) &
+      bind(C, name='coscatter_layout_counted_boxes')
       import
       type(c_grid), intent(in) :: grid
       type(c_box), intent(in) :: boxes(*)
+      integer(c_int32_t), intent(in) :: counts(*)
       integer(c_int32_t), value :: ranks
+      logical(c_bool), value :: gaps
       type(c_ptr), intent(out) :: layout
     end function
 
@@ -67,33 +73,53 @@ module coscatter_grids
 
 contains
 
-  !> Collective: the grid in which this rank owns the box from `first` to `last`. Its order is Fortran's by default.
-  subroutine layout_grid(world, shape, first, last, layout, periodic, components, order, stat)
+  !> Collective: the grid in which this rank owns the boxes from firsts(:, b) to lasts(:, b). Its order is Fortran's by default.
+  !> For a single box, programs may pass rows.
+  subroutine layout_grid(world, shape, firsts, lasts, layout, periodic, components, order, stat, gaps)
     type(coscatter_world), intent(in) :: world
-    integer, intent(in) :: shape(:), first(:), last(:)
-    type(coscatter_layout), intent(out) :: layout
-    logical, intent(in), optional :: periodic(:)
-    integer, intent(in), optional :: components, order
-    integer, intent(out), optional :: stat
-    call finish(c_layout_grid(world%handle, grid_of(shape, periodic, components, order), box_of(first, last), &
-                              layout%handle), stat)
-  end subroutine
-
-  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
-  subroutine layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
     integer, intent(in) :: shape(:), firsts(:, :), lasts(:, :)
     type(coscatter_layout), intent(out) :: layout
-    logical, intent(in), optional :: periodic(:)
+    logical, intent(in), optional :: periodic(:), gaps
     integer, intent(in), optional :: components, order
     integer, intent(out), optional :: stat
-    type(c_box), allocatable :: boxes(:)
-    integer :: r
-    allocate (boxes(max(size(firsts, 2), size(lasts, 2))))
-    do r = 1, min(size(firsts, 2), size(lasts, 2))
-      boxes(r) = box_of(firsts(:, r), lasts(:, r))
-    end do
-    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
+    associate (mine => boxes_of(firsts, lasts))
+      call finish(c_layout_grid(world%handle, grid_of(shape, periodic, components, order), mine, size(mine, kind=c_size_t), &
+                                is_true(gaps), layout%handle), stat)
+    end associate
   end subroutine
+
+  !> The grid of those boxes, of which rank r owns the next counts(r + 1), or else one. Not collective.
+  subroutine layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat, counts, gaps)
+    integer, intent(in) :: shape(:), firsts(:, :), lasts(:, :)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:), gaps
+    integer, intent(in), optional :: components, order, counts(:)
+    integer, intent(out), optional :: stat
+    integer, allocatable :: owned(:)
+    associate (boxes => boxes_of(firsts, lasts))
+      allocate (owned(size(boxes)), source=1)
+      if (present(counts)) owned = counts
+      if (sum(int(owned, c_int64_t)) /= size(boxes)) owned = [-1] ! The library refuses that.
+      call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, owned, size(owned), is_true(gaps), &
+                                 layout%handle), stat)
+    end associate
+  end subroutine
+
+  function boxes_of(firsts, lasts) result(boxes)
+    integer, intent(in) :: firsts(:, :), lasts(:, :)
+    type(c_box) :: boxes(max(size(firsts, 2), size(lasts, 2)))
+    integer :: b
+    boxes = c_box()
+    do b = 1, min(size(firsts, 2), size(lasts, 2))
+      boxes(b) = box_of(firsts(:, b), lasts(:, b))
+    end do
+  end function
+
+  logical(c_bool) function is_true(flag)
+    logical, intent(in), optional :: flag
+    is_true = .false.
+    if (present(flag)) is_true = flag
+  end function
 
   !> The grid that is cut evenly into so many `parts` along each axis, as a DMDA is. Not collective.
   subroutine layout_even_grid(shape, parts, layout, periodic, components, order, stat)

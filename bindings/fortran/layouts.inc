@@ -23,8 +23,27 @@ GENERIC(coscatter_layout_grid)
     integer, intent(in), optional :: components, order
     integer, intent(out), optional :: stat
 #ifdef BODIES
-    call layout_grid(world, shape_of(shape, periodic), numbers(first), numbers(last), layout, flags(periodic), &
-                     components, order, stat)
+    call layout_grid(world, shape_of(shape, periodic), spread(numbers(first), 2, 1), spread(numbers(last), 2, 1), layout, &
+                     flags(periodic), components, order, stat)
+#endif
+  end subroutine
+
+  subroutine coscatter_layout_grid_tables(world, shape, firsts, lasts, layout, periodic, components, order, stat, gaps)
+    NAMES
+    type(coscatter_world), intent(in) :: world
+    integer, intent(in), target :: SHAPED(shape,(:)), SHAPED(firsts,(:, :)), SHAPED(lasts,(:, :))
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional, target :: SHAPED(periodic,(:))
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    logical, intent(in), optional :: gaps
+#ifdef BODIES
+    if (is_lost(firsts, storage_size(0)) .or. is_lost(lasts, storage_size(0))) then
+      call coscatter_refuse(world, 'gfortran may misplace its boxes: pass a copy', stat)
+    else
+      call layout_grid(world, shape_of(shape, periodic), table(firsts), table(lasts), layout, flags(periodic), &
+                       components, order, stat, gaps)
+    end if
 #endif
   end subroutine
 END_GENERIC
@@ -44,15 +63,20 @@ GENERIC(coscatter_layout_even_grid)
 END_GENERIC
 
 GENERIC(coscatter_layout_boxes)
-  subroutine coscatter_layout_boxes_tables(shape, firsts, lasts, layout, periodic, components, order, stat)
+  subroutine coscatter_layout_boxes_tables(shape, firsts, lasts, layout, periodic, components, order, stat, counts, gaps)
     NAMES
     integer, intent(in), target :: SHAPED(shape,(:)), SHAPED(firsts,(:, :)), SHAPED(lasts,(:, :))
     type(coscatter_layout), intent(out) :: layout
     logical, intent(in), optional, target :: SHAPED(periodic,(:))
     integer, intent(in), optional :: components, order
     integer, intent(out), optional :: stat
+    integer, intent(in), optional, target :: SHAPED(counts,(:))
+    logical, intent(in), optional :: gaps
 #ifdef BODIES
-    call layout_boxes(shape_of(shape, periodic), table(firsts), table(lasts), layout, flags(periodic), components, order, stat)
+    integer, allocatable :: owned(:)
+    if (present(counts)) owned = numbers(counts)
+    call layout_boxes(shape_of(shape, periodic), table(firsts), table(lasts), layout, flags(periodic), components, order, &
+                      stat, owned, gaps)
 #endif
   end subroutine
 END_GENERIC

@@ -52,6 +52,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --unstored", 8 * cores),
         format!("--seeds={} --unstored --patterns", 4 * cores),
         format!("--seeds={} --halos --gathers", 3 * cores),
+        format!("--seeds={} --several-boxes", 2 * cores),
+        format!("--seeds={} --several-boxes --halos --gathers", cores),
         format!("--seeds={} --halos --more-operations", cores),
         format!("--seeds={} --gathers --fault-mix=disk-failure", 5 * cores),
         format!("--seeds={} --gathers --fault-mix=disaster", 5 * cores),

@@ -57,6 +57,24 @@ typedef struct coscatter_world coscatter_world;
 // How a call ended: COSCATTER_OK, which is 0, or an error.
 typedef int32_t coscatter_status;
 
+// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
+typedef int32_t coscatter_op;
+
+// The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
+// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then
+// of such items, but coscatter_memory_bound and the limit on components count each as two.
+typedef int32_t coscatter_type;
+
+// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
+typedef struct coscatter_array {
+    // The first item. It may be NULL if there are none.
+    const void *data;
+    // The number of items.
+    size_t count;
+    // Their type. Indices may have any of the integer types.
+    coscatter_type type;
+} coscatter_array;
+
 // What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
 typedef struct coscatter_options {
     // A name of the caller's for the round, such as its step and field. The same on all ranks.
@@ -78,15 +96,12 @@ typedef struct coscatter_options {
     bool unstored;
     // The `block` of a gather has so many layers of ghosts on both sides of each axis. The gather copies its inside.
     int32_t ghosts[3];
+    // True to leave out an index beyond the array, such as -1, with its values. A gather leaves that part of its output as
+    // it is. For patterns, see coscatter_pattern_new_skipping. Ranks may differ.
+    bool skip_outside;
+    // True if the array of `values` has only one item, or those of one cell, which serve all writes. Ranks may differ.
+    bool single_value;
 } coscatter_options;
-
-// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
-typedef int32_t coscatter_op;
-
-// The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
-// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then
-// of such items, but coscatter_memory_bound and the limit on components count each as two.
-typedef int32_t coscatter_type;
 
 // A committed round.
 typedef struct coscatter_commit {
@@ -140,16 +155,6 @@ typedef struct coscatter_failure {
     // The first rank to blame or waited for, or -1.
     int32_t rank;
 } coscatter_failure;
-
-// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
-typedef struct coscatter_array {
-    // The first item. It may be NULL if there are none.
-    const void *data;
-    // The number of items.
-    size_t count;
-    // Their type. Indices may have any of the integer types.
-    coscatter_type type;
-} coscatter_array;
 
 // How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.
 typedef int32_t coscatter_order;
@@ -398,6 +403,15 @@ typedef struct coscatter_world_info {
 extern "C" {
 #endif // __cplusplus
 
+// Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
+// same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
+// It stores nothing. A few values take one round, and many take two. If one rank is left in doubt, all must call again.
+coscatter_status coscatter_allreduce(const struct coscatter_world *world,
+                                     coscatter_op op,
+                                     struct coscatter_array values,
+                                     void *out,
+                                     const struct coscatter_options *options);
+
 // Collective: commits this rank's `count` `items`, on its disk and its partner's, together with the scatters whose
 // numbers are in `rounds`. Each must be kept, or be named by the last checkpoint. They and the items last until the
 // next checkpoint has committed. Ranks may differ in `count`, and must agree on `item_bytes`, `rounds` and the tag.
@@ -461,11 +475,29 @@ coscatter_status coscatter_layout_grid(const struct coscatter_world *world,
                                        const struct coscatter_box *mine,
                                        struct coscatter_layout **layout);
 
+// Collective: like coscatter_layout_grid, with `count` boxes, or none. A block holds them one after another, and a
+// coscatter_view is that of the first. With `gaps`, a cell may be in no box, and then counts as beyond the array.
+coscatter_status coscatter_layout_grid_boxes(const struct coscatter_world *world,
+                                             const struct coscatter_grid *grid,
+                                             const struct coscatter_box *mine,
+                                             size_t count,
+                                             bool gaps,
+                                             struct coscatter_layout **layout);
+
 // Makes the layout of a grid from the boxes of all ranks. Not collective.
 coscatter_status coscatter_layout_boxes(const struct coscatter_grid *grid,
                                         const struct coscatter_box *boxes,
                                         int32_t ranks,
                                         struct coscatter_layout **layout);
+
+// Like coscatter_layout_boxes, but rank r owns the next counts[r] boxes: see coscatter_layout_grid_boxes.
+// If `counts` is NULL, each has one.
+coscatter_status coscatter_layout_counted_boxes(const struct coscatter_grid *grid,
+                                                const struct coscatter_box *boxes,
+                                                const int32_t *counts,
+                                                int32_t ranks,
+                                                bool gaps,
+                                                struct coscatter_layout **layout);
 
 // Makes the layout of a grid that is cut evenly into parts[d] parts along each axis d. The first parts take what is
 // left over, and the ranks follow each other in the grid's order: as in a DMDA in Fortran order, and as in
@@ -677,6 +709,13 @@ coscatter_status coscatter_pattern_new(const struct coscatter_world *world,
                                        struct coscatter_array cells,
                                        uint64_t first_index,
                                        struct coscatter_pattern **pattern);
+
+// Like coscatter_pattern_new, but it leaves out any index beyond the array, as `skip_outside` does.
+coscatter_status coscatter_pattern_new_skipping(const struct coscatter_world *world,
+                                                const struct coscatter_layout *layout,
+                                                struct coscatter_array cells,
+                                                uint64_t first_index,
+                                                struct coscatter_pattern **pattern);
 
 // Collective: like coscatter_scatter, with the pattern's layout, indices and first index, and the same bits.
 // Other ranks may use another pattern, or none. That costs only time.

@@ -8,6 +8,7 @@ use crate::world::WorldHandle;
 use coscatter::{Layout, Order};
 use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::ptr::{from_ref, null};
 
 /// How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.
 pub type OrderCode = i32;
@@ -74,6 +75,10 @@ impl Grid {
 }
 
 impl GridBox {
+    fn all(boxes: &[GridBox], rank: usize, dimensions: usize) -> Checked<Vec<Vec<Range<u64>>>> {
+        boxes.iter().map(|its| its.ranges(rank, dimensions)).collect()
+    }
+
     fn ranges(&self, rank: usize, dimensions: usize) -> Checked<Vec<Range<u64>>> {
         let corner =
             |corner: &[i64]| unsigned(&corner[..dimensions], &format!("a corner of the box of rank {rank}"));
@@ -115,17 +120,34 @@ pub extern "C" fn coscatter_layout_grid(
     mine: Option<&GridBox>,
     layout: Option<&mut MaybeUninit<Option<Box<LayoutHandle>>>>,
 ) -> Code {
+    // SAFETY: it is null, or one box.
+    unsafe { coscatter_layout_grid_boxes(world, grid, mine.map_or(null(), from_ref), 1, false, layout) }
+}
+
+/// Collective: like coscatter_layout_grid, with `count` boxes, or none. A block holds them one after another, and a
+/// coscatter_view is that of the first. With `gaps`, a cell may be in no box, and then counts as beyond the array.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_layout_grid_boxes(
+    world: Option<&WorldHandle>,
+    grid: Option<&Grid>,
+    mine: *const GridBox,
+    count: usize,
+    gaps: bool,
+    layout: Option<&mut MaybeUninit<Option<Box<LayoutHandle>>>>,
+) -> Code {
     guard(|| {
         let layout = cleared(layout, "layout");
         let world = &given(world, "world")?.0;
         let checked = || {
-            let (grid, mine) = (given(grid, "grid")?, given(mine, "mine")?);
+            // SAFETY: the caller has this many boxes, which are read only during this call.
+            let (grid, mine) = (given(grid, "grid")?, unsafe { args::items(mine, count, "mine")?.as_ref() });
             let (shape, order) = grid.checked()?;
-            Checked::Ok((layout?, grid, mine.ranges(world.rank(), shape.len())?, shape, order))
+            Checked::Ok((layout?, grid, GridBox::all(mine, world.rank(), shape.len())?, shape, order))
         };
         let (layout, grid, mine, shape, order) = checked().map_err(|why| world.refuse(&why))?;
         let (periodic, components) = (&grid.periodic[..shape.len()], grid.components.max(1));
-        *layout = grid.finish(world.grid_with_components((&shape, &mine), order, periodic, components)?);
+        *layout =
+            grid.finish(world.grid_with_components((&shape, &mine, gaps), order, periodic, components)?);
         Ok(())
     })
 }
@@ -138,14 +160,36 @@ pub unsafe extern "C" fn coscatter_layout_boxes(
     ranks: i32,
     layout: Option<&mut MaybeUninit<Option<Box<LayoutHandle>>>>,
 ) -> Code {
+    // SAFETY: the caller has a box for each rank.
+    unsafe { coscatter_layout_counted_boxes(grid, boxes, null(), ranks, false, layout) }
+}
+
+/// Like coscatter_layout_boxes, but rank r owns the next counts[r] boxes: see coscatter_layout_grid_boxes.
+/// If `counts` is NULL, each has one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_layout_counted_boxes(
+    grid: Option<&Grid>,
+    boxes: *const GridBox,
+    counts: *const i32,
+    ranks: i32,
+    gaps: bool,
+    layout: Option<&mut MaybeUninit<Option<Box<LayoutHandle>>>>,
+) -> Code {
     guard(|| {
         let (layout, grid) = (cleared(layout, "layout")?, given(grid, "grid")?);
         let ranks = usize::try_from(ranks).map_err(|_| format!("{ranks} is not a number of ranks"))?;
         let (shape, order) = grid.checked()?;
-        // SAFETY: the caller has this many boxes, which are read only during this call.
-        let boxes = unsafe { args::items(boxes, ranks, "boxes")?.as_ref() }.iter().enumerate();
-        let boxes = boxes.map(|(rank, its)| its.ranges(rank, shape.len())).collect::<Checked<Vec<_>>>()?;
-        *layout = grid.finish(Layout::grid(shape, boxes, order).map_err(|error| error.to_string())?);
+        // SAFETY: the caller has this many counts and boxes, which are read only during this call.
+        let (counts, mut boxes): (Vec<usize>, _) = unsafe {
+            let given = || unsigned(args::items(counts, ranks, "counts")?.as_ref(), "`counts`");
+            let counts = if counts.is_null() { vec![1; ranks] } else { given()? };
+            (counts.clone(), args::items(boxes, counts.iter().sum(), "boxes")?.as_ref())
+        };
+        let next =
+            |(rank, &count)| GridBox::all(boxes.split_off(..count).unwrap_or_default(), rank, shape.len());
+        let boxes = counts.iter().enumerate().map(next).collect::<Checked<Vec<_>>>()?;
+        *layout =
+            grid.finish(Layout::from_boxes(shape, boxes, order, gaps).map_err(|error| error.to_string())?);
         Ok(())
     })
 }
@@ -207,6 +251,9 @@ pub unsafe extern "C" fn coscatter_local_bounds(
 ) -> Code {
     guard(|| {
         let result = given(result, "result")?;
+        if result.place().0.boxes_of(result.place().1).len() > 1 {
+            return Err("the block holds several boxes, so take it as one row".to_owned().into());
+        }
         let (view, components) = (View::of(result), result.block().components);
         let mut bounds = Vec::from_iter(
             (0..view.dimensions as usize).map(|axis| [view.start[axis], view.end[axis].wrapping_sub(1)]),

@@ -23,7 +23,13 @@ class Layout:
     def ranges(blocks: Iterable[range], components: int = 1) -> Layout: ...
     @staticmethod
     def grid(
-        shape: Sequence[int], boxes: Iterable[_Box], *, order: _Order = "C", periodic: _Periodic = None, components: int = 1
+        shape: Sequence[int],
+        boxes: Iterable[_Box | Iterable[_Box]],
+        *,
+        order: _Order = "C",
+        periodic: _Periodic = None,
+        components: int = 1,
+        gaps: bool = False,
     ) -> Layout: ...
     @staticmethod
     def even_grid(
@@ -36,6 +42,7 @@ class Layout:
     @property
     def periodic(self) -> tuple[bool, ...]: ...
     def box(self, rank: int) -> tuple[slice, ...]: ...
+    def boxes(self, rank: int) -> list[tuple[slice, ...]]: ...
     def cell_at(self, indices: Sequence[int]) -> int | None: ...
     @property
     def cells(self) -> int: ...
@@ -112,11 +119,12 @@ class World:
     def grid(
         self,
         shape: Sequence[int],
-        box: _Box,
+        box: _Box | Iterable[_Box],
         *,
         order: _Order | None = None,
         periodic: _Periodic = None,
         components: int | None = None,
+        gaps: bool | None = None,
     ) -> Layout: ...
     def gather(
         self,
@@ -223,6 +231,8 @@ class Pending:
 class Scattered:
     @property
     def local(self) -> NDArray[Any]: ...
+    @property
+    def local_blocks(self) -> list[NDArray[Any]]: ...
     @property
     def first_index(self) -> int: ...
     @property

@@ -71,6 +71,11 @@ pub(crate) fn is_complaint(py: Python<'_>, error: &PyErr) -> bool {
     !is_interrupt(py, error, None)
 }
 
+/// What a conversion gives, or none if it complains.
+pub(crate) fn unless_unfit<T>(py: Python<'_>, converted: PyResult<T>) -> PyResult<Option<T>> {
+    converted.map(Some).or_else(|error| if is_complaint(py, &error) { Ok(None) } else { Err(error) })
+}
+
 fn is_interrupt(py: Python<'_>, error: &PyErr, handlers: Option<&Bound<'_, PyAny>>) -> bool {
     let is_from_handler = || {
         let errors = py.import("coscatter._errors")?;

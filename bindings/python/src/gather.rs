@@ -49,7 +49,11 @@ pub(crate) fn arrays<'py>(
     wanted: Option<Argument<'_, 'py>>,
 ) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
-    let block = Array::new(&grid::as_stored(&unmasked(inputs[0], "block")?, layout, rank)?, "block")?;
+    let block = match grid::parts_as_stored(inputs[0], layout, rank)?.filter(|parts| !parts.is_empty()) {
+        Some(parts) => grid::joined(&parts)?,
+        None => grid::as_stored(&unmasked(inputs[0], "block")?, layout, rank)?,
+    };
+    let block = Array::new(&block, "block")?;
     // The library checks lengths. Only the shape can tell (k, n) from (n, k).
     if !layout.is_grid() && !matches!(*block.shape(), [_]) && block.shape().get(1..) != Some(&[components]) {
         return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));

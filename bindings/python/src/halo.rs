@@ -1,7 +1,7 @@
 //! Ghost cells and shared nodes.
 
 use crate::arrays::{Array, item_of, with_index};
-use crate::errors::{add_cause, converted, raise, usage};
+use crate::errors::{add_cause, converted, raise, unless_unfit, usage};
 use crate::locking::lock;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
@@ -10,14 +10,15 @@ use numpy::PyUntypedArray;
 use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
 use numpy::prelude::*;
 use pyo3::prelude::*;
-use pyo3::types::{PyString, PyTuple};
+use pyo3::types::{PyList, PyString, PyTuple};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 /// The ghost cells of a grid, from `World.halo`, or the nodes that ranks share, from `World.shared`.
 ///
 /// A field is a writeable array with any strides. It has the shape of this rank's box with its ghosts, or a row for each id,
-/// and then perhaps an axis of components. Each call is one round, for any number of fields of one dtype, and stores nothing.
+/// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none an empty array.
+/// Each call is one round, for any number of fields of one dtype, and stores nothing.
 /// It changes the fields only if it raises nothing, so a call that failed can be made again.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Halo {
@@ -44,9 +45,13 @@ impl Halo {
         periodic: Option<Argument>,
     ) -> PyResult<Halo> {
         let axes = layout.dimensions();
-        let layers = ghosts.extract().map(|all| vec![all; axes]).or_else(|_| ghosts.extract::<Vec<u64>>());
-        let layers =
-            layers.map_err(|_| usage(format!("ghosts is {ghosts:?}, not a count or one for each axis")))?;
+        let layers = if ghosts.hasattr("__len__")? {
+            ghosts.extract()
+        } else {
+            ghosts.extract().map(|all| vec![all; axes])
+        };
+        let layers: Vec<u64> = unless_unfit(ghosts.py(), layers)?
+            .ok_or_else(|| usage(format!("ghosts is {ghosts:?}, not a count or one for each axis")))?;
         let periodic =
             if periodic.is_some() { grid::periodic(periodic, axes)? } else { layout.periods().into() };
         let halo = ghosts.py().detach(|| world.halo(layout, layers, periodic)).map_err(raise)?;
@@ -134,7 +139,11 @@ impl<'py> Fields<'py> {
     /// A copy would take the values and then be dropped, so nothing is converted.
     fn new(given: &Bound<'py, PyTuple>) -> PyResult<Self> {
         let mut fields = Fields(Vec::new(), Vec::new());
-        for (nth, field) in given.iter().enumerate() {
+        let arrays = |(nth, field): (usize, Bound<'py, PyAny>)| match field.cast::<PyList>() {
+            Ok(list) => list.iter().map(|array| (nth, array)).collect(),
+            Err(_) => vec![(nth, field)],
+        };
+        for (nth, field) in given.iter().enumerate().flat_map(arrays) {
             let unfit =
                 || usage(format!("field {nth} (from 0) is no writeable, unmasked array of 32 or 64 bits"));
             let array = field.cast::<PyUntypedArray>().map_err(|_| unfit())?;

@@ -53,23 +53,28 @@ impl Layout {
         Ok(Layout(layout.with_components(components)))
     }
 
-    /// A grid of up to three dimensions, with one box for each rank: a slice, range or pair for each axis, from 0.
+    /// A grid of up to three dimensions, with a box for each rank, or a list of any number. A box is a slice, range or pair for each axis, from 0.
     ///
     /// Any boxes will do that have each cell once. A block holds its box in `order`, "C" or "F". `periodic` says, for
     /// all axes or for each, whether indices wrap around. Calls then take cells as an array of shape (n, dimensions),
-    /// or as a tuple with a NumPy array for each axis.
+    /// or as a tuple with a NumPy array for each axis. With `gaps`, a cell may be in no box, and then counts as outside.
     #[staticmethod]
-    #[pyo3(signature = (shape, boxes, *, order = "C", periodic = None, components = 1))]
+    #[pyo3(signature = (shape, boxes, *, order = "C", periodic = None, components = 1, gaps = false))]
     fn grid(
         shape: Vec<u64>,
         boxes: &Bound<'_, PyAny>,
         order: &str,
         periodic: Option<&Bound<'_, PyAny>>,
         components: u32,
+        gaps: bool,
     ) -> PyResult<Layout> {
         let boxes: Vec<_> =
-            boxes.try_iter()?.map(|its| grid::ranges(&its?, &shape)).collect::<PyResult<_>>()?;
-        Layout::finish(coscatter::Layout::grid(shape, boxes, grid::order(order)?), periodic, components)
+            boxes.try_iter()?.map(|its| grid::boxes(&its?, &shape)).collect::<PyResult<_>>()?;
+        Layout::finish(
+            coscatter::Layout::from_boxes(shape, boxes, grid::order(order)?, gaps),
+            periodic,
+            components,
+        )
     }
 
     /// A grid that is cut evenly into so many `parts` along each axis, as mpi4py-fft cuts it, or in order "F" a DMDA.
@@ -111,7 +116,12 @@ impl Layout {
     /// The box that a rank owns, as a slice for each axis.
     #[pyo3(name = "box")]
     fn box_of<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Bound<'py, PyTuple>> {
-        grid::slices(py, &self.0, rank, 0)
+        grid::slices(py, grid::only_box(&self.0, rank)?, 0)
+    }
+
+    /// All boxes of a rank, in the order in which its block holds them. One that named none has an empty one.
+    fn boxes<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Vec<Bound<'py, PyTuple>>> {
+        self.0.boxes_of(rank).map(|its| grid::slices(py, its, 0)).collect()
     }
 
     /// The number of the cell that these indices name, as `owner` takes it, or None if there is no such cell.

@@ -34,12 +34,11 @@ pub(crate) fn numbers<'py, T: numpy::Element>(
     Ok(array)
 }
 
-/// Whether it is a writeable array in C order, but with gaps between its rows.
-pub(crate) fn is_inside_of_another(block: &Bound<'_, PyAny>) -> PyResult<bool> {
-    let Ok(array) = block.cast::<PyUntypedArray>() else { return Ok(false) };
-    let has_gaps =
-        array.ndim() > 1 && !array.is_c_contiguous() && array.strides().is_sorted_by(|a, b| a >= b && *b > 0);
-    Ok(has_gaps && block.getattr("flags")?.getattr("writeable")?.is_truthy()?)
+/// Whether it is an array in C order, but with gaps between its rows.
+pub(crate) fn is_inside_of_another(block: &Bound<'_, PyAny>) -> bool {
+    block.cast::<PyUntypedArray>().is_ok_and(|array| {
+        array.ndim() > 1 && !array.is_c_contiguous() && array.strides().is_sorted_by(|a, b| a >= b && *b > 0)
+    })
 }
 
 /// The `out` of a scatter, if it has one: its numbers, and a view that keeps them alive.

@@ -226,9 +226,9 @@ impl World {
         self.unless_refused(ids.py(), Keywords::default(), || Halo::of_nodes((&world, self.deadline), ids))?
     }
 
-    /// Collective: `Layout.grid`, in which this rank names only its own `box`. It fails on all ranks if boxes overlap,
+    /// Collective: `Layout.grid`, in which this rank names only its own `box`, or a list of them. It fails on all ranks if boxes overlap,
     /// leave a gap or stick out. A rank that is restarted alone cannot call it, since the others don't.
-    #[pyo3(signature = (shape, r#box, *, order = None, periodic = None, components = None))]
+    #[pyo3(signature = (shape, r#box, *, order = None, periodic = None, components = None, gaps = None))]
     fn grid<'py>(
         &self,
         shape: Argument<'_, 'py>,
@@ -236,18 +236,23 @@ impl World {
         order: Option<Argument<'_, 'py>>,
         periodic: Option<Argument<'_, 'py>>,
         components: Option<Argument<'_, 'py>>,
+        gaps: Option<Argument<'_, 'py>>,
     ) -> PyResult<Layout> {
         let (py, world) = (shape.py(), self.joined()?);
         let checked = || {
             let shape: Vec<u64> = shape.extract()?;
             let order = order.map_or(Ok(coscatter::Order::C), |name| grid::order(&name.str()?.to_cow()?))?;
-            let (mine, periodic) = (grid::ranges(r#box, &shape)?, grid::periodic(periodic, shape.len())?);
+            let (mine, periodic) = (
+                (grid::boxes(r#box, &shape)?, gaps.map_or(Ok(false), |it| it.is_truthy())?),
+                grid::periodic(periodic, shape.len())?,
+            );
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };
         let keywords = Keywords::default();
-        let (shape, mine, order, periodic, components) = self.unless_refused(py, keywords, checked)?;
+        let (shape, (mine, gaps), order, periodic, components) =
+            self.unless_refused(py, keywords, checked)?;
         waiting::blocking(py, move || {
-            world.grid_with_components((&shape, &mine), order, &periodic, components).map(Layout)
+            world.grid_with_components((&shape, &mine, gaps), order, &periodic, components).map(Layout)
         })
     }
 

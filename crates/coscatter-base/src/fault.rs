@@ -87,12 +87,17 @@ pub enum BadInput {
     /// An operation on pairs was asked of a layout with an odd number of components.
     #[error("a value and its payload are two components, but a cell has {components}")]
     Unpaired { components: u32 },
+    /// A cell of a grid with gaps lies in none of its boxes.
+    #[error("the cell at position {position} lies in a gap between the boxes")]
+    InGap { position: u64 },
 }
 
 impl BadInput {
     /// The same, if it was found in a chunk that follows so many writes.
     pub fn after(mut self, writes: usize) -> BadInput {
-        if let BadInput::IndexOutOfRange { position, .. } | BadInput::OutsideGrid { position, .. } = &mut self
+        if let BadInput::IndexOutOfRange { position, .. }
+        | BadInput::OutsideGrid { position, .. }
+        | BadInput::InGap { position } = &mut self
         {
             *position += writes as u64;
         }

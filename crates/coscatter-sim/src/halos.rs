@@ -13,6 +13,7 @@ use coscatter_core::halo::{FieldMut, Fields, Halo, Lists, Rendezvous};
 use coscatter_core::node::Call;
 use coscatter_data::combine::Block;
 use fastrand::Rng;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -26,14 +27,16 @@ enum Mesh {
 }
 
 impl Mesh {
-    fn draw(rng: &mut Rng, ranks: usize) -> Mesh {
+    fn draw(rng: &mut Rng, scenario: &Scenario) -> Mesh {
+        let ranks = scenario.size();
         let cells = rng.u64(1..=300 * ranks as u64);
         if rng.one_in(3) {
             return Mesh::Nodes(
                 (0..ranks).map(|_| (0..rng.u32(..200)).map(|_| rng.u64(..cells)).collect()).collect(),
             );
         }
-        let grid = grids::layout(rng, cells, ranks);
+        let grid =
+            if scenario.several_boxes { grids::with_several_boxes } else { grids::layout }(rng, cells, ranks);
         let ghosts = grid.shape().iter().map(|_| rng.u64(..3)).collect();
         Mesh::Grid(grid, ghosts)
     }
@@ -53,13 +56,17 @@ impl Mesh {
         all.swap_remove(rank).finish(deliver(slots).nth(rank).unwrap())
     }
 
-    /// For each place in a rank's array: the cell that it stands for, if any, and whether it is a ghost.
-    fn places(&self, rank: usize) -> Vec<Option<(u64, bool)>> {
+    /// For each place in each of a rank's arrays: the cell that it stands for, if any, and whether it is a ghost.
+    fn places(&self, rank: usize) -> Vec<Vec<Option<(u64, bool)>>> {
         let (grid, ghosts) = match self {
             Mesh::Grid(grid, ghosts) => (grid, ghosts),
-            Mesh::Nodes(nodes) => return nodes[rank].iter().map(|&node| Some((node, false))).collect(),
+            Mesh::Nodes(nodes) => return vec![nodes[rank].iter().map(|&node| Some((node, false))).collect()],
         };
-        let (its, mut axes) = (grid.box_of(rank), Vec::from_iter(0..ghosts.len()));
+        grid.boxes_of(rank).map(|its| Mesh::places_in(grid, &its, ghosts)).collect()
+    }
+
+    fn places_in(grid: &Layout, its: &[Range<u64>], ghosts: &[u64]) -> Vec<Option<(u64, bool)>> {
+        let mut axes = Vec::from_iter(0..ghosts.len());
         if grid.order() == Order::C {
             axes.reverse();
         }
@@ -70,8 +77,8 @@ impl Mesh {
                 point[axis] = (its[axis].start + offset % extent(axis)) as i64 - ghosts[axis] as i64;
                 offset /= extent(axis);
             }
-            let is_ghost = point.iter().zip(&its).any(|(&at, range)| !range.contains(&(at as u64)));
-            grid.cell_at(point).filter(|_| !grid.block(rank).is_empty()).map(|cell| (cell, is_ghost))
+            let is_ghost = point.iter().zip(its).any(|(&at, range)| !range.contains(&(at as u64)));
+            grid.cell_at(point).filter(|_| !its.iter().any(Range::is_empty)).map(|cell| (cell, is_ghost))
         };
         (0..axes.iter().map(|&axis| extent(axis)).product()).map(place).collect()
     }
@@ -84,6 +91,8 @@ pub struct HaloRound {
     /// None for a fill. The spec is that of a scatter which would give the totals.
     op: Option<Op>,
     spec: Spec,
+    /// By rank: the cells of each of its arrays.
+    lengths: Vec<Vec<usize>>,
     /// By rank: the bits of its field, before the round and after it.
     fields: Vec<[Vec<u64>; 2]>,
 }
@@ -96,12 +105,14 @@ impl HaloRound {
     pub fn shape(scenario: &Scenario, round: Round, mut plain: Shape) -> Shape {
         let (mesh_number, spec, width) =
             (round.0 / ROUNDS_A_MESH, plain.spec, plain.spec.components as usize);
-        let mesh = Mesh::draw(&mut Rng::with_seed(mix(scenario.seed) ^ mesh_number), scenario.size());
+        let mesh = Mesh::draw(&mut Rng::with_seed(mix(scenario.seed) ^ mesh_number), scenario);
         let op = (!plain.is_gather || matches!(mesh, Mesh::Nodes(_))).then_some(spec.op);
         let (rng, places) = (
             &mut Rng::with_seed(scenario.seed ^ mix(round.0)),
             Vec::from_iter((0..scenario.size()).map(|rank| mesh.places(rank))),
         );
+        let lengths = places.iter().map(|arrays| arrays.iter().map(Vec::len).collect()).collect();
+        let places = Vec::from_iter(places.iter().map(|arrays| arrays.concat()));
         let before = Vec::from_iter(places.iter().map(|its| plain.with_values(vec![0; its.len()], rng).bits));
         let mut terms = Batch { cells: Vec::new(), bits: Vec::new(), first_index: 0 };
         let mut sources = std::collections::BTreeMap::<u64, Vec<&[u64]>>::new();
@@ -123,8 +134,14 @@ impl HaloRound {
         let both = |(places, bits): (&Vec<_>, &Vec<u64>)| {
             [bits.clone(), places.iter().zip(bits.chunks(width)).flat_map(after).collect()]
         };
-        let round =
-            HaloRound { mesh, mesh_number, op, spec, fields: places.iter().zip(&before).map(both).collect() };
+        let round = HaloRound {
+            mesh,
+            mesh_number,
+            op,
+            spec,
+            lengths,
+            fields: places.iter().zip(&before).map(both).collect(),
+        };
         let (Call::Patterned { spec, pattern, .. }, ..) = round.call(scenario, Rank(0), &mut None) else {
             unreachable!("a halo has a pattern")
         };
@@ -162,12 +179,14 @@ impl HaloRound {
         let (width, parts) = (components as usize, op.operand_entries());
         let mut bytes =
             Vec::from_iter(before.iter().flat_map(|it| it.to_le_bytes().into_iter().take(ty.bytes())));
-        let (first, axis) = (bytes.as_mut_ptr(), (before.len() / width, (width * ty.bytes()) as isize));
-        // SAFETY: all items lie in `bytes`, which is not used until the fields have been dropped.
-        let field = |nth| unsafe {
-            FieldMut::from_raw(first.wrapping_add(nth * ty.bytes()), (ty, parts), vec![axis])
-        };
-        let mut fields = Vec::from_iter((0..width).step_by(parts).map(field));
+        let (first, stride, mut fields) = (bytes.as_mut_ptr(), width * ty.bytes(), Vec::new());
+        for mut next in (0..width).step_by(parts).map(|nth| first.wrapping_add(nth * ty.bytes())) {
+            for &cells in &self.lengths[rank.index()] {
+                // SAFETY: all items lie in `bytes`, which is not used until the fields have been dropped.
+                fields.push(unsafe { FieldMut::from_raw(next, (ty, parts), vec![(cells, stride as isize)]) });
+                next = next.wrapping_add(cells * stride);
+            }
+        }
         let result = work(&mut halo.check(self.op, &mut fields).unwrap());
         drop(fields);
         let bits = |value: &[u8]| value.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));

@@ -53,6 +53,9 @@ struct Args {
     /// Gives most rounds a grid layout
     #[arg(long)]
     grids: bool,
+    /// Gives most rounds, and the halos, a grid with any number of boxes a rank, and perhaps with gaps
+    #[arg(long)]
+    several_boxes: bool,
     /// Gives every round one of and, xor, minloc and maxloc
     #[arg(long)]
     more_operations: bool,
@@ -146,6 +149,7 @@ fn options(args: &Args) -> Options {
         patterns,
         checkpoints: args.checkpoints,
         unstored: args.unstored,
+        several_boxes: args.several_boxes,
         halos: args.halos,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,

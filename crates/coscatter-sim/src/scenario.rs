@@ -67,6 +67,8 @@ pub struct Options {
     pub patterns: bool,
     /// Every round is one of ghost cells or shared nodes.
     pub halos: bool,
+    /// Grids have any number of boxes a rank, and perhaps gaps.
+    pub several_boxes: bool,
     /// Whether most scatters make their writes on demand. No seed chooses this itself.
     pub on_demand: bool,
     /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
@@ -153,6 +155,7 @@ pub struct Scenario {
     pub more_operations: bool,
     pub has_patterns: bool,
     pub has_halos: bool,
+    pub several_boxes: bool,
     pub on_demand: bool,
     /// One in so many restarts is on a copy of its store.
     pub moves: Option<usize>,
@@ -215,6 +218,7 @@ impl Scenario {
             more_operations: options.more_operations,
             has_patterns: options.patterns,
             has_halos: options.halos,
+            several_boxes: options.several_boxes,
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
             planted: options.planted,

@@ -115,6 +115,8 @@ impl Shape {
         let is_uneven = !is_large && rng.one_in(3);
         let layout = if is_uneven { uneven(rng, cells, size) } else { Layout::blocks(cells, size) };
         let layout = if scenario.grids && !rng.one_in(4) { grids::layout(rng, cells, size) } else { layout };
+        let has_several = scenario.several_boxes && !rng.one_in(4);
+        let layout = if has_several { grids::with_several_boxes(rng, cells, size) } else { layout };
         let cells = layout.cells();
         let layout = layout.with_components(if is_large { 1 } else { rng.pick(&[1, 1, 1, 1, 2, 3]) });
         let ty = rng.pick(&[Type::F64, Type::F64, Type::F32, Type::I32, Type::I64, Type::U32, Type::U64]);

@@ -33,7 +33,7 @@ pub struct Subarray {
     pub shape: Vec<u64>,
     /// How the block holds its box.
     pub order: Order,
-    /// The box, as a range along each axis, from 0.
+    /// Its boxes, one after another, each as a range along each axis, from 0.
     pub ranges: Vec<Range<u64>>,
 }
 
@@ -121,7 +121,7 @@ impl Cuboid {
     }
 }
 
-/// The rank whose box is nearest to a `gap`. Of several, it is one that could grow over it, as a box that falls short could.
+/// The box that is nearest to a `gap`. Of several, it is one that could grow over it, as a box that falls short could.
 pub(super) fn nearest(boxes: &[Cuboid], gap: [u64; AXES]) -> Option<usize> {
     let filled = || boxes.iter().enumerate().filter(|(_, its)| its.volume() > 0);
     let least = filled().map(|(_, its)| its.distance(gap)).min()?;

@@ -22,8 +22,11 @@ pub(super) struct Grid {
     pub dimensions: usize,
     pub shape: [u64; AXES],
     pub order: Order,
-    /// By rank.
+    /// Rank after rank. Each has one at least, which may be empty.
     pub boxes: Box<[Cuboid]>,
+    /// By rank: its first box. Then their number.
+    firsts: Vec<usize>,
+    pub has_gaps: bool,
     numberings: Box<[Numbering]>,
     pub lattice: Lattice,
 }
@@ -31,8 +34,9 @@ pub(super) struct Grid {
 impl Grid {
     pub fn new(
         given: &[u64],
-        boxes: impl IntoIterator<Item = impl AsRef<[Range<u64>]>>,
+        by_rank: &[Vec<Vec<Range<u64>>>],
         order: Order,
+        allows_gaps: bool,
     ) -> Result<Grid, GridError> {
         let (dimensions, shape) = (given.len(), from_fn(|axis| given.get(axis).copied().unwrap_or(1)));
         let cells =
@@ -52,17 +56,23 @@ impl Grid {
                 shape: given.into(),
             })
         };
-        let boxes: Box<[Cuboid]> = boxes
-            .into_iter()
-            .enumerate()
-            .map(|(rank, its)| checked((rank, its.as_ref())))
-            .collect::<Result<_, _>>()?;
-        let lattice = Lattice::new(shape, &boxes).map_err(|[rank, other]| {
-            let cell = boxes[rank].intersection(&boxes[other]).start[..dimensions].into();
-            GridError::Overlap { rank, other, cell }
+        let (mut boxes, mut firsts) = (Vec::new(), vec![0]);
+        for (rank, all) in by_rank.iter().enumerate() {
+            all.iter().try_for_each(|its| checked((rank, its)).map(|it| boxes.push(it)))?;
+            boxes.extend(all.is_empty().then(|| Cuboid::new(&vec![0..0; dimensions])));
+            firsts.push(boxes.len());
+        }
+        let owner = |nth: usize| firsts.partition_point(|&first| first <= nth) - 1;
+        let lattice = Lattice::new(shape, &boxes).map_err(|[one, other]| {
+            let cell = boxes[one].intersection(&boxes[other]).start[..dimensions].into();
+            GridError::Overlap { rank: owner(one), other: owner(other), cell }
         })?;
-        if let Some(cell) = (Cuboid { start: [0; AXES], end: shape }).gap(&boxes) {
-            return Err(GridError::Gap { cell: cell[..dimensions].into(), nearest: nearest(&boxes, cell) });
+        let gap = Cuboid { start: [0; AXES], end: shape }.gap(&boxes);
+        if let Some(cell) = gap.filter(|_| !allows_gaps) {
+            return Err(GridError::Gap {
+                cell: cell[..dimensions].into(),
+                nearest: nearest(&boxes, cell).map(owner),
+            });
         }
         let mut next = 0;
         let numberings = boxes.iter().map(|its| {
@@ -75,19 +85,37 @@ impl Grid {
             next += its.volume();
             Numbering { origin, strides }
         });
-        Ok(Grid { dimensions, shape, order, numberings: numberings.collect(), boxes, lattice })
+        let (numberings, has_gaps) = (numberings.collect(), gap.is_some());
+        Ok(Grid { dimensions, shape, order, numberings, boxes: boxes.into(), firsts, has_gaps, lattice })
+    }
+
+    /// The places of the boxes of `rank`: none, for a rank beyond the grid.
+    pub fn boxes_of(&self, rank: usize) -> Range<usize> {
+        self.firsts.get(rank..=rank.saturating_add(1)).map_or(0..0, |ends| ends[0]..ends[1])
+    }
+
+    fn first_cell(&self, nth: usize) -> u64 {
+        let (its, Numbering { origin, strides }) = (&self.boxes[nth], self.numberings[nth]);
+        (0..AXES).fold(origin, |cell, axis| cell.wrapping_add(its.start[axis].wrapping_mul(strides[axis])))
     }
 
     /// All that makes it this grid. Where an empty box lies is no part of that.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         let corners = |its: &Cuboid| if its.volume() > 0 { [its.start, its.end] } else { [[0; AXES]; 2] };
         let head = [self.dimensions as u64, self.order as u64].into_iter().chain(self.shape);
-        head.chain(self.boxes.iter().flat_map(corners).flatten())
+        let firsts = self.firsts.iter().filter(|_| self.boxes.len() >= self.firsts.len());
+        head.chain(self.boxes.iter().flat_map(corners).flatten()).chain(firsts.map(|&first| first as u64))
     }
 
-    /// The coordinates of the cell at `offset` in the box of `rank`.
-    pub fn point(&self, rank: usize, mut offset: u64) -> [u64; AXES] {
-        let (its, mut point) = (&self.boxes[rank], self.boxes[rank].start);
+    /// The coordinates of a `cell` that `rank` owns.
+    pub fn point(&self, rank: usize, cell: u64) -> [u64; AXES] {
+        let mut among = self.boxes_of(rank);
+        while among.len() > 1 {
+            let middle = among.start.midpoint(among.end);
+            among = if self.first_cell(middle) <= cell { middle..among.end } else { among.start..middle };
+        }
+        let (its, mut offset) = (&self.boxes[among.start], cell - self.first_cell(among.start));
+        let mut point = its.start;
         for axis in self.order.axes().into_iter().filter(|&axis| axis < self.dimensions) {
             point[axis] += offset % its.extent(axis);
             offset /= its.extent(axis);
@@ -129,7 +157,11 @@ impl Grid {
                     point[axis] = self.wrap((first + at, axis, index), first_index as i64, periodic[axis])?;
                 }
             }
-            let Numbering { origin, strides } = self.numberings[self.lattice.owner::<D>(point, &self.boxes)];
+            let Some(&Numbering { origin, strides }) =
+                self.numberings.get(self.lattice.find::<D>(point, &self.boxes))
+            else {
+                return Err(BadInput::InGap { position: (first + at) as u64 });
+            };
             *out =
                 (0..D).fold(origin, |cell, axis| cell.wrapping_add(point[axis].wrapping_mul(strides[axis])));
         }
@@ -137,7 +169,7 @@ impl Grid {
     }
 
     /// Like [`number`](Self::number) for the cells in the box of `rank`, in lanes of 32 bits. The others get `u64::MAX`, and it
-    /// says whether there are any. None if the box needs wider lanes. `short` must set the top bit for an index that needs over 31.
+    /// says whether there are any. None if it has several, or one that needs wider lanes. `short` must set the top bit for an index that needs over 31.
     #[inline(always)]
     pub fn number_in_box<I: Copy>(
         &self,
@@ -146,13 +178,12 @@ impl Grid {
         short: impl Fn(I) -> u32,
         out: &mut [u64],
     ) -> Option<bool> {
-        let (its, Numbering { origin, strides }) = (&self.boxes[rank], self.numberings[rank]);
+        let nth = Some(self.boxes_of(rank)).filter(|all| all.len() == 1)?.start;
+        let (its, strides, corner) = (&self.boxes[nth], self.numberings[nth].strides, self.first_cell(nth));
         if its.end.iter().fold(its.volume(), |most, end| most.max(end.saturating_add(first_index))) >> 31 != 0
         {
             return None;
         }
-        let corner = (0..AXES)
-            .fold(origin, |cell, axis| cell.wrapping_add(its.start[axis].wrapping_mul(strides[axis])));
         let axes = from_fn(|axis| {
             [(its.start[axis] + first_index) as u32, its.extent(axis) as u32, strides[axis] as u32]
         });

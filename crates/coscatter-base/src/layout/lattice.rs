@@ -56,13 +56,13 @@ fn patches_of(axes: &[Axis; AXES], region: &Cuboid) -> impl Iterator<Item = usiz
 
 pub(super) struct Lattice {
     axes: [Axis; AXES],
-    /// By patch: the rank of its only box, or the number of ranks plus its place in `shared`.
+    /// By patch: the place of its only box, or the number of boxes plus its place in `shared`.
     patches: Box<[u32]>,
     shared: Vec<Vec<u32>>,
 }
 
 impl Lattice {
-    /// The lattice of boxes that lie within `shape`, or two ranks whose boxes overlap.
+    /// The lattice of boxes that lie within `shape`, or the places of two that overlap.
     pub fn new(shape: [u64; AXES], boxes: &[Cuboid]) -> Result<Lattice, [usize; 2]> {
         let filled = || boxes.iter().enumerate().filter(|(_, it)| it.volume() > 0);
         let mut planes: [_; AXES] = from_fn(|axis| {
@@ -104,9 +104,9 @@ impl Lattice {
         Ok(Lattice { axes, patches: patches.collect(), shared })
     }
 
-    /// The rank whose box holds `point`, which lies within a grid of `D` dimensions that `boxes` tile.
+    /// The place of the box that holds `point`, or one beyond all `boxes`. It lies within a grid of `D` dimensions.
     #[inline(always)]
-    pub fn owner<const D: usize>(&self, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
+    pub fn find<const D: usize>(&self, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
         let patch: usize = (0..D).map(|axis| self.axes[axis].share(point[axis])).sum();
         let named = self.patches[patch] as usize;
         if named < boxes.len() { named } else { self.search(named - boxes.len(), point, boxes) }
@@ -114,8 +114,8 @@ impl Lattice {
 
     #[cold]
     fn search(&self, list: usize, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
-        let mut ranks = self.shared[list].iter().map(|&rank| rank as usize);
-        ranks.find(|&rank| boxes[rank].contains(point)).expect("the boxes leave no gap")
+        let mut listed = self.shared[list].iter().map(|&nth| nth as usize);
+        listed.find(|&nth| boxes[nth].contains(point)).unwrap_or(usize::MAX)
     }
 
     /// The boxes that have a cell of `region`, in order.

@@ -92,7 +92,7 @@ impl Layout {
         Layout { components, ..self }
     }
 
-    /// The number of cells in the array.
+    /// The number of cells in the array, without those in the gaps of a grid.
     pub fn cells(&self) -> u64 {
         self.bounds[self.ranks()]
     }
@@ -166,9 +166,31 @@ impl Layout {
         boxes: impl IntoIterator<Item = impl AsRef<[Range<u64>]>>,
         order: Order,
     ) -> Result<Layout, GridError> {
-        let grid = Grid::new(shape.as_ref(), boxes, order)?;
-        let ends = grid.boxes.iter().scan(0, |end, its| {
-            *end += its.volume();
+        Layout::from_boxes(shape, boxes.into_iter().map(|its| [its]), order, false)
+    }
+
+    /// Like [`grid`](Layout::grid), with any number of boxes for each rank. A block holds them one after another.
+    ///
+    /// A rank without any gets an empty one. With `gaps`, a cell may be in no box, and then counts as beyond the array.
+    ///
+    /// ```
+    /// # use coscatter_base::{Layout, Order};
+    /// let level = Layout::from_boxes([8, 8], [vec![[0..2, 0..2], [6..8, 0..1]], vec![]], Order::C, true)?;
+    /// assert_eq!((level.block(0), level.cell_at([7, 0]), level.cell_at([7, 1])), (0..6, Some(5), None));
+    /// # Ok::<(), coscatter_base::GridError>(())
+    /// ```
+    pub fn from_boxes(
+        shape: impl AsRef<[u64]>,
+        by_rank: impl IntoIterator<Item: IntoIterator<Item: AsRef<[Range<u64>]>>>,
+        order: Order,
+        gaps: bool,
+    ) -> Result<Layout, GridError> {
+        let by_rank = Vec::from_iter(
+            by_rank.into_iter().map(|all| all.into_iter().map(|it| it.as_ref().into()).collect()),
+        );
+        let grid = Grid::new(shape.as_ref(), &by_rank, order, gaps)?;
+        let ends = (0..by_rank.len()).scan(0, |end, rank| {
+            *end += grid.boxes[grid.boxes_of(rank)].iter().map(Cuboid::volume).sum::<u64>();
             Some(*end)
         });
         let linear = Layout::from_bounds(std::iter::once(0).chain(ends).collect());
@@ -244,17 +266,28 @@ impl Layout {
         &self.periodic[..self.dimensions()]
     }
 
-    /// The box that `rank` owns, as a range along each axis: an empty one, for a rank beyond the layout.
+    /// The box that `rank` owns, or the first of several, as a range along each axis: an empty one, for a rank beyond the layout.
     pub fn box_of(&self, rank: usize) -> Vec<Range<u64>> {
-        let Some(grid) = &self.grid else { return vec![self.block(rank)] };
-        let range = |axis: usize| grid.boxes.get(rank).map_or(0..0, |its| its.start[axis]..its.end[axis]);
-        (0..grid.dimensions).map(range).collect()
+        self.boxes_of(rank).next().unwrap_or_else(|| vec![0..0; self.dimensions()])
+    }
+
+    /// All boxes of `rank`, in the order in which its block holds them.
+    pub fn boxes_of(&self, rank: usize) -> impl ExactSizeIterator<Item = Vec<Range<u64>>> {
+        self.grid.as_ref().map_or(0..1, |grid| grid.boxes_of(rank)).map(move |nth| match &self.grid {
+            Some(grid) => (0..grid.dimensions)
+                .map(|axis| grid.boxes[nth].start[axis]..grid.boxes[nth].end[axis])
+                .collect(),
+            None => vec![self.block(rank)],
+        })
     }
 
     /// All boxes of a grid, in the order of their cells, each with its owner.
     #[doc(hidden)]
     pub fn cuboids(&self) -> Vec<(usize, Cuboid)> {
-        self.grid.iter().flat_map(|grid| grid.boxes.iter().copied().enumerate()).collect()
+        let Some(grid) = &self.grid else { return Vec::new() };
+        (0..self.ranks())
+            .flat_map(|rank| grid.boxes_of(rank).map(move |nth| (rank, grid.boxes[nth])))
+            .collect()
     }
 
     /// The places among those of the boxes that have a cell of `region`, which lies within the grid. They are in order.
@@ -266,7 +299,11 @@ impl Layout {
     /// Where the block of `rank` lies, as its label records it.
     #[doc(hidden)]
     pub fn subarray(&self, rank: Rank) -> Subarray {
-        Subarray { shape: self.shape().into(), order: self.order(), ranges: self.box_of(rank.index()) }
+        Subarray {
+            shape: self.shape().into(),
+            order: self.order(),
+            ranges: self.boxes_of(rank.index()).flatten().collect(),
+        }
     }
 
     /// The number of the cell that these indices name, if any does. Both count from 0.
@@ -286,7 +323,7 @@ impl Layout {
     #[doc(hidden)]
     pub fn point(&self, cell: u64) -> Option<[u64; AXES]> {
         let rank = self.owner(cell)?;
-        Some(self.grid.as_ref().map_or([cell, 0, 0], |grid| grid.point(rank, cell - self.bounds[rank])))
+        Some(self.grid.as_ref().map_or([cell, 0, 0], |grid| grid.point(rank, cell)))
     }
 
     /// How many values apart a block holds two neighbours in the box of `rank`, along each axis.
@@ -378,8 +415,9 @@ impl Layout {
             }
             (start < positions.end).then(|| visit(start..positions.end));
         }
-        if self.cells() == 0 {
-            return;
+        if self.cells() == 0 || self.grid.as_ref().is_some_and(|grid| grid.has_gaps) {
+            let is_inside = |&at: &usize| self.number(indices, first_index, at, &mut [0]).is_ok();
+            return positions.filter(is_inside).for_each(|at| visit(at..at + 1));
         }
         let last = |axis: usize| {
             self.shape().get(axis).filter(|_| !self.periodic[axis]).map_or(u64::MAX, |it| it - 1)

@@ -13,8 +13,9 @@ use std::sync::PoisonError;
 /// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
 type Axis = [u64; 4];
 
-/// What a rank says of a grid: the number of dimensions, the order and the components, and then each axis.
-type Claim = [Axis; 4];
+/// What a rank says of a grid: the number of dimensions, the order, the components, and whether gaps are allowed; then each axis,
+/// with its first box; and then how many further boxes it has.
+type Claim = [Axis; 5];
 
 /// Grids.
 impl World {
@@ -45,65 +46,108 @@ impl World {
         order: Order,
         periodic: impl AsRef<[bool]>,
     ) -> Result<Layout> {
-        self.grid_with_components((shape.as_ref(), my_box.as_ref()), order, periodic.as_ref(), 1)
+        self.grid_from_boxes(shape, [my_box], order, periodic, false)
     }
 
-    /// Like [`grid`](World::grid), with components, on which the ranks must agree too.
+    /// Like [`grid`](World::grid), with any number of boxes: see [`Layout::from_boxes`]. Collective.
+    ///
+    /// If any rank has several, it is two gathers.
+    pub fn grid_from_boxes(
+        &self,
+        shape: impl AsRef<[u64]>,
+        my_boxes: impl IntoIterator<Item: AsRef<[Range<u64>]>>,
+        order: Order,
+        periodic: impl AsRef<[bool]>,
+        gaps: bool,
+    ) -> Result<Layout> {
+        let mine = Vec::from_iter(my_boxes.into_iter().map(|its| its.as_ref().into()));
+        self.grid_with_components((shape.as_ref(), &mine, gaps), order, periodic.as_ref(), 1)
+    }
+
+    /// Like [`grid_from_boxes`](World::grid_from_boxes), with components, on which the ranks must agree too.
     #[doc(hidden)] // For the bindings, which take them in the same call.
     pub fn grid_with_components(
         &self,
-        (shape, mine): (&[u64], &[Range<u64>]),
+        (shape, mine, gaps): (&[u64], &[Vec<Range<u64>>], bool),
         order: Order,
         periodic: &[bool],
         components: u32,
     ) -> Result<Layout> {
         spare::make_room();
-        if !(1..=3).contains(&shape.len()) || mine.len() != shape.len() || periodic.len() != shape.len() {
+        let empty = vec![0..0; shape.len()];
+        let shown = mine.iter().find(|its| its.len() != shape.len()).or(mine.first()).unwrap_or(&empty);
+        if !(1..=3).contains(&shape.len()) || shown.len() != shape.len() || periodic.len() != shape.len() {
             return Err(self.refuse(&format!(
-                "the shape {shape:?}, the box {mine:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
+                "the shape {shape:?}, the box {shown:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
             )));
         }
-        let mut claim: Claim =
-            [[shape.len() as u64, order as u64, components.into(), 0], [0; 4], [0; 4], [0; 4]];
-        for (axis, range) in mine.iter().enumerate() {
+        let (mut claim, further) = (Claim::default(), mine.get(1..).unwrap_or_default());
+        (claim[0], claim[4][0]) =
+            ([shape.len() as u64, order as u64, components.into(), gaps.into()], further.len() as u64);
+        for (axis, range) in shown.iter().enumerate() {
             claim[1 + axis] = [shape[axis], periodic[axis].into(), range.start, range.end];
         }
-        let (claim, ranks) = (claim.as_flattened(), Vec::from_iter(0..self.size()));
-        let table = Layout::blocks(ranks.len() as u64, ranks.len()).with_components(claim.len() as u32);
-        let claims = self.gather_claims(&table, claim, &ranks)?;
+        let (claim, ranks) = (claim.as_flattened(), self.size());
+        let table = Layout::blocks(ranks as u64, ranks).with_components(claim.len() as u32);
+        let mut outputs = self.doubted_outputs(claim)?;
+        self.gather_all(&table, claim, (0, &mut outputs))?;
+        let claims: Vec<Claim> = bytemuck::pod_collect_to_vec(&outputs[0]);
+        let blocks =
+            claims.iter().scan(0, |end, claim| Some(std::mem::replace(end, *end + claim[4][0])..*end));
+        let list = Layout::ranges(blocks).expect("the blocks follow each other").with_components(6);
+        if list.cells() > 0 {
+            let ends = |its: &Vec<Range<u64>>| {
+                [0, 1, 2].map(|axis| its.get(axis).map_or([0; 2], |it| [it.start, it.end]))
+            };
+            self.gather_all(
+                &list,
+                &Vec::from_iter(further.iter().flat_map(ends).flatten()),
+                (1, &mut outputs),
+            )?;
+        }
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
-        judge(bytemuck::cast_slice(&claims)).map_err(|(culprit, why)| {
-            let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &ranks[..0]).err());
+        judge(&claims, outputs.get(1).map_or(&[], |it| bytemuck::cast_slice(it))).map_err(|(culprit, why)| {
+            let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &[0_u64; 0]).err());
             failure.map_or_else(|| self.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
         })
     }
 
-    fn gather_claims(&self, table: &Layout, claim: &[u64], ranks: &[usize]) -> Result<Vec<u64>> {
+    /// What the last call had gathered, if it made the same `claim`, was left in doubt, and that round has committed.
+    fn doubted_outputs(&self, claim: &[u64]) -> Result<Vec<Vec<u64>>> {
         let requests = &self.engine.requests;
         // It turns a forked child away before the lock, which may be held there.
         requests.commit_state()?;
-        let doubted = || self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner);
         let is_this_call = |it: &DoubtedClaims| {
             requests.gathered_last_in_doubt(it.round)
-                && it.claims[self.rank() * claim.len()..].starts_with(claim)
+                && it.outputs[0][self.rank() * claim.len()..].starts_with(claim)
         };
-        let earlier = doubted().take();
-        if let Some(earlier) = earlier.filter(is_this_call) {
-            return Ok(earlier.claims);
+        let earlier = self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner).take();
+        Ok(earlier.filter(is_this_call).map_or(Vec::new(), |it| it.outputs))
+    }
+
+    /// Gathers a whole array as the `nth` of the `outputs`, unless that is there already.
+    fn gather_all(
+        &self,
+        layout: &Layout,
+        block: &[u64],
+        (nth, outputs): (usize, &mut Vec<Vec<u64>>),
+    ) -> Result<()> {
+        if nth < outputs.len() {
+            return Ok(());
         }
-        let mut claims = requests.output(ranks.len() * claim.len())?;
-        match self.gather_into(table, claim, ranks, &mut claims, Options::new()) {
-            Err(error @ Error::InDoubt { round, .. }) => {
-                *doubted() = Some(DoubtedClaims { round, claims });
-                Err(error)
-            }
-            gathered => gathered.map(|_| claims),
+        let cells = Vec::from_iter(0..layout.cells());
+        outputs.push(self.engine.requests.output(cells.len() * layout.components() as usize)?);
+        let gathered = self.gather_into(layout, block, &cells, &mut outputs[nth], Options::new());
+        if let Err(Error::InDoubt { round, .. }) = gathered {
+            let doubted = DoubtedClaims { round, outputs: std::mem::take(outputs) };
+            *self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner) = Some(doubted);
         }
+        gathered.map(drop)
     }
 }
 
-/// The grid of all ranks' claims, or the rank to blame, and why.
-fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
+/// The grid of all ranks' claims and `further` boxes, or the rank to blame, and why.
+fn judge(claims: &[Claim], further: &[[[u64; 2]; 3]]) -> Result<Layout, (usize, String)> {
     fn axes(claim: &Claim) -> impl Iterator<Item = &Axis> {
         claim[1..].iter().take(claim[0][0] as usize)
     }
@@ -111,20 +155,24 @@ fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
         let order = if claim[0][1] == Order::C as u64 { Order::C } else { Order::Fortran };
         let (shape, periodic): (Vec<u64>, Vec<bool>) =
             axes(claim).map(|axis| (axis[0], axis[1] != 0)).unzip();
-        (shape, order, periodic, claim[0][2] as u32)
+        (shape, order, periodic, claim[0][2] as u32, claim[0][3] != 0)
     };
     let agreed = grid_of(&claims[0]);
     if let Some((rank, its)) = claims.iter().map(grid_of).enumerate().find(|(_, its)| *its != agreed) {
         return Err((
             rank,
             format!(
-                "its grid's shape, order, periods and components are {its:?}, but rank 0's are {agreed:?}"
+                "its grid's shape, order, periods, components and gaps are {its:?}, but rank 0's are {agreed:?}"
             ),
         ));
     }
-    let (shape, order, periodic, components) = agreed;
-    let boxes = claims.iter().map(|claim| Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3])));
-    let grid = Layout::grid(shape, boxes, order);
+    let ((shape, order, periodic, components, gaps), mut further) = (agreed, further.iter());
+    let boxes_of = |claim: &Claim| {
+        let ranges = |ends: &[[u64; 2]; 3]| ends[..shape.len()].iter().map(|it| it[0]..it[1]).collect();
+        let first = Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3]));
+        Vec::from_iter([first].into_iter().chain(further.by_ref().take(claim[4][0] as usize).map(ranges)))
+    };
+    let grid = Layout::from_boxes(&shape, claims.iter().map(boxes_of), order, gaps);
     grid.map(|grid| grid.periodic(periodic).with_components(components)).map_err(|error| match error {
         GridError::Outside { rank, .. }
         | GridError::Overlap { other: rank, .. }
@@ -148,7 +196,7 @@ fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 impl<T: Element> Scattered<T> {
-    /// The box that [`local`](Self::local) holds, as a range of indices along each axis.
+    /// The box that [`local`](Self::local) holds, or the first of [several](Layout::boxes_of), as a range of indices along each axis.
     pub fn local_box(&self) -> Vec<Range<i64>> {
         let ranges = self.layout().box_of(self.rank()).into_iter();
         ranges.map(|range| self.index(range.start)..self.index(range.end)).collect()
@@ -209,10 +257,11 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     let world = World::join(crate::Config::default()).unwrap();
     let make = || world.grid([4, 2], [0..4, 0..2], Order::C, [false; 2]).unwrap();
     // No real doubt can be made to end in a commit every time, so this stages one after the gather.
-    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4]];
+    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
     let layout = make();
     world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
-    *world.doubted_claims.lock().unwrap() = Some(DoubtedClaims { round: Round(1), claims: claim.concat() });
+    *world.doubted_claims.lock().unwrap() =
+        Some(DoubtedClaims { round: Round(1), outputs: vec![claim.concat()] });
     for rounds in [1, 2] {
         assert_eq!(
             (make(), world.engine.requests.commit_state().unwrap().decided()),

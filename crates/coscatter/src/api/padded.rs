@@ -7,16 +7,30 @@ use coscatter_data::combine::Element;
 use std::borrow::Cow;
 use std::ops::Range;
 
-/// Where each row of the box of `rank` lies, in an array of so many `values` that has these layers of `ghosts`.
+/// Where each row of the boxes of `rank` lies, in an array of so many `values` that holds each with these layers of `ghosts`.
 fn rows(
     (layout, rank): (&Layout, usize),
     ghosts: &[u64],
     values: usize,
 ) -> Result<impl Iterator<Item = Range<usize>> + Clone + use<>, String> {
-    let its = layout.box_of(rank);
-    if ghosts.iter().skip(its.len()).any(|&layers| layers > 0) {
-        return Err(format!("there are {ghosts:?} ghosts, but the layout has {} axes", its.len()));
+    if ghosts.iter().skip(layout.dimensions()).any(|&layers| layers > 0) {
+        return Err(format!("there are {ghosts:?} ghosts, but the layout has {} axes", layout.dimensions()));
     }
+    let mut due = 0;
+    let all = Vec::from_iter(layout.boxes_of(rank).map(|its| rows_of_box(layout, &its, ghosts, &mut due)));
+    if values != due && !layout.block(rank).is_empty() {
+        return Err(format!("the array has {values} values, but this rank's box and its ghosts have {due}"));
+    }
+    Ok(all.into_iter().flatten())
+}
+
+/// The same for one box, which begins at `next`. That is moved to its end.
+fn rows_of_box(
+    layout: &Layout,
+    its: &[Range<u64>],
+    ghosts: &[u64],
+    next: &mut usize,
+) -> impl Iterator<Item = Range<usize>> + Clone + use<> {
     // Each axis's layers and extent, the slowest first.
     let mut axes = [(0, 1); 3];
     for (axis, range) in its.iter().enumerate() {
@@ -25,16 +39,13 @@ fn rows(
     }
     let grown = axes.map(|(layers, extent)| layers.saturating_mul(2).saturating_add(extent));
     let components = layout.components() as usize;
-    let due = grown.iter().fold(components, |all, &it| all.saturating_mul(it));
+    let first = *next;
+    *next = first.saturating_add(grown.iter().fold(components, |all, &it| all.saturating_mul(it)));
     let [slow, middle, fast] = axes;
-    let count = if fast.1 == 0 { 0 } else { slow.1.saturating_mul(middle.1) };
-    if values != due && count > 0 {
-        return Err(format!("the array has {values} values, but this rank's box and its ghosts have {due}"));
-    }
-    Ok((0..count).map(move |row| {
+    (0..if fast.1 == 0 { 0 } else { slow.1.saturating_mul(middle.1) }).map(move |row| {
         let cell = ((row / middle.1 + slow.0) * grown[1] + row % middle.1 + middle.0) * grown[2] + fast.0;
-        cell * components..(cell + fast.1) * components
-    }))
+        first + cell * components..first + (cell + fast.1) * components
+    })
 }
 
 /// The block within `padded`, which is a copy unless there are no ghosts.
@@ -71,8 +82,10 @@ impl<T: Element> Scattered<T> {
             return self.merge_into(padded);
         };
         self.merge_into(&mut block)?;
-        for (nth, row) in rows(place, ghosts, padded.len()).map_err(unfit)?.enumerate() {
-            padded[row.clone()].copy_from_slice(&block[nth * row.len()..][..row.len()]);
+        let mut rest = &block[..];
+        for row in rows(place, ghosts, padded.len()).map_err(unfit)? {
+            padded[row.clone()]
+                .copy_from_slice(rest.split_off(..row.len()).expect("the block is made of the rows"));
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::error::{Error, Result};
 use crate::store::{confirmed, layout_in};
 use bytes::Bytes;
 use coscatter_base::codec::decode;
-use coscatter_base::{BlockId, Layout, Rank, Record, Spec};
+use coscatter_base::{BlockId, Cuboid, Layout, Rank, Record, Spec};
 use coscatter_core::{AND_FOLLOWING, Label};
 use coscatter_data::combine::{Block, BlockError, Piece, Recycler, Run};
 use std::collections::VecDeque;
@@ -58,14 +58,9 @@ impl World {
 
     /// This rank's block in `layout`, of a round that was `stored` with another of the same shape.
     pub(super) fn redistributed(&self, record: &Record, stored: &Layout, layout: &Layout) -> Result<Block> {
-        let own = layout.box_of(self.rank());
-        let overlaps = |&owner: &usize| {
-            stored
-                .box_of(owner)
-                .iter()
-                .zip(&own)
-                .all(|(its, own)| its.start.max(own.start) < its.end.min(own.end))
-        };
+        let own = Vec::from_iter(layout.boxes_of(self.rank()).map(|its| Cuboid::new(&its)));
+        let meets_own = |its: Cuboid| own.iter().any(|own| own.intersection(&its).volume() > 0);
+        let overlaps = |&owner: &usize| stored.boxes_of(owner).any(|its| meets_own(Cuboid::new(&its)));
         let mut owners = Vec::from_iter((0..stored.ranks()).filter(overlaps));
         // An empty box needs only the first index, which follows a block's values.
         owners.extend(owners.is_empty().then(|| self.rank() % stored.ranks()));
@@ -92,13 +87,11 @@ impl World {
         values: &mut Vec<Value>,
     ) -> Result<Option<u64>> {
         let (id, components) = (record.block(Rank(owner as u32)), u64::from(record.spec.components));
-        let (own, strides, start) =
-            (layout.box_of(self.rank()), layout.strides(self.rank()), stored.block(owner).start);
+        let (own, start) = (layout.block(self.rank()), stored.block(owner).start);
         let place = |at: u64| {
-            let mut axes = own.iter().zip(&strides).zip(stored.point(start + at / components)?);
-            axes.try_fold(at % components, |place, ((range, stride), index)| {
-                range.contains(&index).then(|| place + (index - range.start) * stride)
-            })
+            let point = stored.point(start + at / components)?.map(u64::cast_signed);
+            let cell = layout.cell_at(&point[..layout.dimensions()]).filter(|cell| own.contains(cell))?;
+            Some((cell - own.start) * components + at % components)
         };
         let mut next = self.records_of(id)?;
         let (mut whole, mut run) =

@@ -25,7 +25,8 @@ use std::time::{Duration, Instant};
 /// A gather of a grid's boxes that was left in doubt. Its output is whole if it has committed.
 pub(crate) struct DoubtedClaims {
     pub round: Round,
-    pub claims: Vec<u64>,
+    /// The outputs of that call's gathers, of which it is the last.
+    pub outputs: Vec<Vec<u64>>,
 }
 
 /// One rank's handle on its job.

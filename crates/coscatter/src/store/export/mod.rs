@@ -148,8 +148,10 @@ fn lacking(record: &Record, owners: &[Rank], more: &str) -> Error {
 pub(crate) fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
     if let Some(subarrays) = labels.iter().map(|it| it.subarray.as_ref()).collect::<Option<Vec<_>>>() {
         let first = subarrays.first()?;
-        if first.shape.len() > 1 || !subarrays.is_sorted_by_key(|it| it.ranges.first().map(|it| it.start)) {
-            return Layout::grid(&first.shape, subarrays.iter().map(|it| &it.ranges), first.order).ok();
+        let boxes = subarrays.iter().map(|it| it.ranges.chunks(first.shape.len().max(1)));
+        // A linear layout may have more cells than any grid.
+        if let Ok(grid) = Layout::from_boxes(&first.shape, boxes, first.order, true) {
+            return Some(grid);
         }
     }
     let cells = labels.iter().map(|it| it.values / u64::from(components.max(1)));
@@ -161,11 +163,11 @@ pub(crate) fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
 
 /// The layout with these `boxes` that has the digest in `spec`, and whether that marks its values as complex.
 pub(crate) fn confirmed(boxes: &Layout, spec: &Spec) -> Option<(Layout, bool)> {
-    let boxes_of = || (0..boxes.ranks()).map(|rank| boxes.box_of(rank));
-    let linear = Layout::ranges(boxes_of().flatten()).ok().filter(|_| boxes.dimensions() == 1);
+    let boxes_of = || (0..boxes.ranks()).map(|rank| boxes.boxes_of(rank));
+    let linear = Layout::ranges(boxes_of().flatten().flatten()).ok().filter(|_| boxes.dimensions() == 1);
     let grids = [Order::C, Order::Fortran]
         .into_iter()
-        .flat_map(|order| Layout::grid(boxes.shape(), boxes_of(), order));
+        .flat_map(|order| Layout::from_boxes(boxes.shape(), boxes_of(), order, true));
     let periodic = grids
         .flat_map(|grid| (0..8).map(move |bits| grid.clone().periodic([1, 2, 4].map(|it| bits & it != 0))));
     linear.into_iter().chain(periodic).map(|it| it.with_components(spec.components)).find_map(|layout| {

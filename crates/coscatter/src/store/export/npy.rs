@@ -6,6 +6,7 @@
 use coscatter_base::{Layout, Order, Rank, Spec, Type};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 const MAGIC: &[u8] = b"\x93NUMPY\x01\x00";
@@ -28,7 +29,7 @@ impl<'a> Npy<'a> {
         let parts = if is_complex || spec.op.takes_pairs() { 2 } else { 1 };
         let (components, value_bytes) = (u64::from(layout.components()), spec.ty.bytes());
         let header = header(layout, &dtype(spec, is_complex), components / parts);
-        let bytes = layout.cells().checked_mul(components * value_bytes as u64);
+        let bytes = layout.shape().iter().product::<u64>().checked_mul(components * value_bytes as u64);
         file.set_len(0)?;
         file.set_len(
             bytes.and_then(|it| it.checked_add(header.len() as u64)).ok_or(io::ErrorKind::FileTooLarge)?,
@@ -38,10 +39,26 @@ impl<'a> Npy<'a> {
     }
 
     /// Writes the bits of consecutive values of `owner`'s block, from its `first` on.
-    pub fn write(&mut self, owner: Rank, first: u64, values: &[u64]) -> io::Result<()> {
+    pub fn write(&mut self, owner: Rank, mut first: u64, mut values: &[u64]) -> io::Result<()> {
+        for its in self.layout.boxes_of(owner.index()) {
+            let held =
+                its.iter().fold(self.layout.components().into(), |all: u64, it| all * (it.end - it.start));
+            let some;
+            (some, values) = values.split_at(values.len().min(held.saturating_sub(first) as usize));
+            if !some.is_empty() {
+                self.write_box(&its, first, some)?;
+            }
+            first = first.saturating_sub(held);
+        }
+        Ok(())
+    }
+
+    /// The same within one box.
+    fn write_box(&mut self, its: &[Range<u64>], first: u64, values: &[u64]) -> io::Result<()> {
         let (layout, together, end) = (self.layout, self.together, first + values.len() as u64);
         let components = u64::from(layout.components());
-        let mut axes = Vec::from_iter(layout.box_of(owner.index()).into_iter().zip(layout.shape()));
+        let (mut axes, cells) =
+            (Vec::from_iter(its.iter().zip(layout.shape())), layout.shape().iter().product::<u64>());
         if layout.order() == Order::C {
             axes.reverse();
         }
@@ -62,7 +79,7 @@ impl<'a> Npy<'a> {
                     row = locate(cell);
                 }
                 let (from, to) =
-                    (cell * components + plane * together, (plane * layout.cells() + row.start) * together);
+                    (cell * components + plane * together, (plane * cells + row.start) * together);
                 for at in from.max(first)..end.min(from + together) {
                     self.put(to + at - from, values[(at - first) as usize])?;
                 }
