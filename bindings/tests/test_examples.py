@@ -40,6 +40,11 @@ def test_the_particle_mesh_step_agrees_with_numpy(ranks):
     assert launch(ranks, sys.executable, STEPS / "particle_mesh.py").count("agree") == ranks
 
 
+def test_the_particle_in_cell_steps_have_the_same_digest_for_any_ranks():
+    [alone], [four], [eight] = (digests(launch(ranks, sys.executable, STEPS / "particle_in_cell.py")) for ranks in [1, 4, 8])
+    assert alone == four == eight
+
+
 def test_the_finite_elements_pass_the_patch_test_with_the_same_bits_for_any_ranks():
     program = build("cc", STEPS / "finite_elements.c")
     outputs = [run(program), launch(4, "env", "COSCATTER_DURABILITY=bare", program)]
