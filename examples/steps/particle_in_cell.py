@@ -46,12 +46,18 @@ def curl(field: Floats) -> Floats:
 
 
 with coscatter.join() as world:
-    currents, grid = (coscatter.Layout.even_grid(SHAPE, bricks(world.size), periodic=True, components=k) for k in (3, 6))
+    currents, grid = (
+        coscatter.Layout.even_grid(SHAPE, bricks(world.size), periodic=True, components=k) for k in (3, 6)
+    )
     halo = world.halo(grid, ghosts=1)
     fields = np.zeros([*(axis.stop - axis.start + 2 for axis in grid.box(world.rank)), 6])
     e, b = fields[..., :3], fields[..., 3:]
 
-    random, mine, weight = np.random.default_rng(1), slice(world.rank, None, world.size), np.prod(SHAPE) / ELECTRONS
+    random, mine, weight = (
+        np.random.default_rng(1),
+        slice(world.rank, None, world.size),
+        np.prod(SHAPE) / ELECTRONS,
+    )
     positions = (random.random((ELECTRONS, 3)) * SHAPE)[mine]
     velocities = random.normal([0.05, 0, 0], 0.1, (ELECTRONS, 3))[mine]
     energy = world.allreduce("sum", weight * (velocities**2).sum() / 2)
@@ -72,8 +78,12 @@ with coscatter.join() as world:
         b[INSIDE] -= DT * curl(e)
         halo.fill(b)
 
-    kinetic, in_fields = world.allreduce("sum", [weight * (velocities**2).sum() / 2, (fields[INSIDE] ** 2).sum() / 2])
+    kinetic, in_fields = world.allreduce(
+        "sum", [weight * (velocities**2).sum() / 2, (fields[INSIDE] ** 2).sum() / 2]
+    )
     digest = world.allreduce("sum", fields[INSIDE].view(np.uint64).sum())
-    assert in_fields > 0.03 * energy and abs(kinetic + in_fields - energy) < 0.01 * energy, "the fields take what the electrons lose"
+    assert in_fields > 0.03 * energy and abs(kinetic + in_fields - energy) < 0.01 * energy, (
+        "the fields take what the electrons lose"
+    )
     if world.rank == 0:
         print(f"the fields hold {in_fields / energy:.1%} of the energy; digest {digest:016x}")
