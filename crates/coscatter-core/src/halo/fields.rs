@@ -4,6 +4,7 @@
 
 use coscatter_base::{BadInput, HaloSpec, Op, Order, Type};
 use coscatter_data::combine::Element;
+use coscatter_os::cpu::prefetch;
 use std::marker::PhantomData;
 
 /// So many cells are handled at a time, whose values and offsets stay in the first-level cache.
@@ -113,12 +114,12 @@ impl Shape {
                 }
                 return Ok((strides, (self.components, stride)));
             }
-            _ if axes.len() == dimensions => (1, 0),
+            [_, _, ..] if axes.len() == dimensions => (1, 0),
             _ if axes.len() == dimensions + 1 => axes[dimensions],
             _ => (0, 0),
         };
         let has_extents = is_excused || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
-        if !has_extents || components.0 == 0 || (self.components > 1 && components.0 != self.components) {
+        if !has_extents || components.0 == 0 {
             let found = Vec::from_iter(axes.iter().map(|axis| axis.0));
             let due = Vec::from_iter(due.iter().chain(Some(&self.components).filter(|&&it| it > 1)));
             return Err(format!("has the shape {found:?}, but this rank's halo needs {due:?}"));
@@ -204,6 +205,7 @@ impl<'a> Fields<'a> {
                 for (offset, point) in offsets.iter_mut().zip(if is_like_last { &[] } else { points }) {
                     let Column { first, strides } = self.columns[point.array as usize][value];
                     let within: isize = (0..3).map(|axis| point.at[axis] as isize * strides[axis]).sum();
+                    prefetch(first.wrapping_offset(within), 0);
                     *offset = first.expose_provenance().wrapping_sub(base).wrapping_add_signed(within);
                 }
                 for (cell, offset) in values.chunks_exact_mut(width).zip(&offsets[..points.len()]) {
