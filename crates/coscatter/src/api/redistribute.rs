@@ -104,9 +104,9 @@ impl World {
             values
                 .try_reserve(run.slots.len())
                 .map_err(|_| Error::NoMemory { round: record.round, bytes })?;
-            let touched = run.slots.iter().zip(&run.words);
-            values
-                .extend(touched.filter_map(|(&slot, &word)| Some((place(offset + u64::from(slot))?, word))));
+            let within = |nth: usize| run.places.get(nth).copied().unwrap_or(run.slots[nth].into());
+            let touched = run.words.iter().enumerate();
+            values.extend(touched.filter_map(|(nth, &word)| Some((place(offset + within(nth))?, word))));
         }
         let last = next()?;
         (!last.is_empty()).then(|| decode(&last)).transpose().map_err(internal)
