@@ -23,3 +23,9 @@ The floor is 23.8 s, and the bytes need 22.1.
 - Of 26 busy core-seconds on a usual host, 12 were ours, 3.5 the kernel's on our behalf, and 6.5 the tunnel's. We had guessed that cores would still be the limit.
 - Storm with 4e5 writes took 3.05, 1.84, 2.64, 1.90 and 1.71 floors (0.1: 2.27, 2.71, 2.23). With 1,000 writes the median was 177 ms (0.1: 133), with the cores a third busy.
 - With one rank a host and 1e7 writes: 1.67 s stored, 1.43 bare, and 4.67 for the best MPI.
+
+## Second question: does the schedule hold among 256 hosts?
+
+Since then the plan is made from a scan of the indices, hosts trade in pairs, and the throttle has been rewritten. The scale model can't judge these: its 250 hosts keep all 32 cores busy.
+Among 256 real hosts a turn is a quarter as long as among 64, and some host is always short of cores, which could hold up all its partners.
+We run the schedule with each throttle and 0.1 in turn, then short rounds, and then destroy a machine while a spare waits.
