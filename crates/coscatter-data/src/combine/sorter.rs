@@ -36,9 +36,9 @@ pub(crate) struct Sorter {
     /// The slots written, and the ranks of those that were written again.
     sets: Box<[Ranks; 2]>,
     slots: usize,
-    /// The list is longer than its count, so that a loop can copy into it.
     entries: Vec<Entry>,
-    count: usize,
+    /// A bit for each entry that is not its slot's first.
+    repeats: Vec<u64>,
     sorted: Run,
     /// How many of its main entries and its extras have been drained.
     drained: [usize; 2],
@@ -52,54 +52,29 @@ impl Sorter {
     /// For tiles of so many `slots`: a power of two, up to 2^16.
     pub fn new(slots: usize) -> Sorter {
         assert!(slots.is_power_of_two() && slots <= 1 << u16::BITS, "a tile of {slots} slots");
-        let (entries, sorted, drained, repeated, terms, merged) = Default::default();
+        let (entries, repeats, sorted, drained, repeated, terms, merged) = Default::default();
         let sets = bytemuck::zeroed_box();
-        Sorter { sets, slots, entries, count: 0, sorted, drained, repeated, terms, merged }
+        Sorter { sets, slots, entries, repeats, sorted, drained, repeated, terms, merged }
     }
 
     /// The entries that have been added, and not yet sorted.
     pub fn entries(&self) -> &[Entry] {
-        &self.entries[..self.count]
+        &self.entries
     }
 
     /// Forgets those.
     pub fn clear(&mut self) {
-        self.sets[0].bits[..self.slots.div_ceil(64)].fill(0);
-        self.count = 0;
+        self.entries.clear();
     }
 
     /// Takes entries, up to 2^16 in all.
     ///
     /// Each is read once, and its slot taken modulo the tile's. So they may lie in shared memory.
     pub fn add(&mut self, entries: &[Entry]) {
-        let (first, end, mask) = (self.count, self.count + entries.len(), (self.slots - 1) as u16);
+        let end = self.entries.len() + entries.len();
         assert!(end <= 1 << u16::BITS, "{end} entries to sort");
-        if self.entries.len() < end {
-            self.entries.resize(end.next_power_of_two(), Entry::default());
-        }
-        if first == 0 {
-            self.terms.clear();
-        }
-        let (seen, copies, terms) = (&mut self.sets[0], &mut self.entries[first..end], &mut self.terms);
-        self.count = end;
-        at_full_speed(
-            #[inline(always)]
-            move || {
-                for (copies, entries) in copies.chunks_mut(64).zip(entries.chunks(64)) {
-                    // A list of the repeats would make the place of each store wait for the bitmap.
-                    let ((eights, rest), mut repeats) = (copies.as_chunks_mut::<8>(), 0);
-                    for (nth, (copy, eight)) in eights.iter_mut().zip(entries.as_chunks().0).enumerate() {
-                        *copy = *eight;
-                        repeats |= u64::from(seen.insert_all(std::hint::black_box(copy), mask)) << (8 * nth);
-                    }
-                    if !rest.is_empty() {
-                        rest.copy_from_slice(entries.as_chunks::<8>().1);
-                        repeats |= u64::from(seen.insert_all(rest, mask)) << (8 * eights.len());
-                    }
-                    ones(repeats).for_each(|at| terms.push(copies[at]));
-                }
-            },
-        );
+        self.entries.reserve_exact(end.next_power_of_two() - self.entries.len());
+        self.entries.extend_from_slice(entries);
     }
 
     /// Sorts each slot's first entry. Says how many slots have more, which must then be merged.
@@ -107,12 +82,21 @@ impl Sorter {
     /// Meanwhile it fetches the `later` pages, which are sorted next.
     pub fn sort<'a>(&mut self, mut later: impl Iterator<Item = &'a [Entry]>) -> usize {
         let ([seen, again], Run { slots, words, .. }) = (&mut *self.sets, &mut self.sorted);
-        let entries = &self.entries[..self.count];
+        let (entries, repeats) = (&self.entries[..], &mut self.repeats);
         let (repeated, terms, end, mask) =
             (&mut self.repeated, &mut self.terms, self.slots, (self.slots - 1) as u16);
         at_full_speed(
             #[inline(always)]
             move || {
+                // A list of the repeats would make the place of each store wait for the bitmap.
+                repeats.clear();
+                repeats.resize(entries.len() / 64 + 1, 0);
+                let (flags, (eights, rest)) =
+                    (bytemuck::cast_slice_mut::<_, u8>(repeats), entries.as_chunks::<8>());
+                for (flags, eight) in flags.iter_mut().zip(eights) {
+                    *flags = seen.insert_all(eight, mask);
+                }
+                flags[eights.len()] = seen.insert_all(rest, mask);
                 let count = seen.count(end);
                 slots.resize(count, 0);
                 words.resize(count, 0);
@@ -128,6 +112,10 @@ impl Sorter {
                     seen.place_all(line, mask, (slots, words));
                 }
                 seen.place_all(rest, mask, (slots, words));
+                terms.clear();
+                for (nth, &bits) in repeats.iter().enumerate() {
+                    ones(u64::from_le(bits)).for_each(|bit| terms.push(entries[64 * nth + bit]));
+                }
                 for term in terms.iter_mut() {
                     term.slot = seen.rank(term.slot & mask) as u16;
                     again.insert(term.slot);
@@ -144,6 +132,7 @@ impl Sorter {
             },
         );
         self.clear();
+        self.sets[0].bits[..self.slots.div_ceil(64)].fill(0);
         self.sorted.extra_slots.clear();
         self.sorted.extra_words.clear();
         self.drained = [0; 2];
