@@ -255,6 +255,22 @@ impl Tiles {
         };
         if is_spread {
             cells.iter().take(AHEAD).for_each(fetch);
+        } else if components == VALUES
+            && let [first, .., last] = *cells
+            && first == last
+            && cells.iter().fold(0, |others, cell| others | (cell ^ first)) == 0
+            && let Some((tile, value)) = place(&tiles, first, components)
+            && !origin(tile).is_null()
+        {
+            // SAFETY: the cell lies in this tile, whose table we own. Under this operation its states are `S`s.
+            let state = unsafe { &mut *origin(tile).wrapping_add(value / VALUES) };
+            // In memory, each write to the one cell would wait for the store of the last.
+            let mut merged = *state;
+            for &term in &cast_slice::<_, S>(&self.terms)[..cells.len()] {
+                seen = merge(&mut merged, term, seen);
+            }
+            *state = merged;
+            return (0, seen);
         }
         let terms = cast_slice::<_, S>(&self.terms).chunks_exact(components / VALUES);
         for (at, (&cell, terms)) in cells.iter().zip(terms).enumerate() {
