@@ -144,24 +144,32 @@ impl Tiling {
     /// Gives each component of each cell its position. The cells must lie in the layout.
     #[inline(always)]
     pub fn locate<L: Lane>(&self, cells: &[L], positions: &mut [L]) {
-        let (firsts, components) = (positions.iter_mut().zip(cells), self.layout.components());
+        let (ranks, slot_bits, components) =
+            (L::from(self.ranks() as u32), self.shift, self.layout.components());
+        let [slot_mask, tile_mask] = [(1 << slot_bits) - 1, u64::MAX << slot_bits].map(L::truncate);
+        let position = |owner: u32, offset: L| {
+            let offset = offset * L::from(components);
+            (offset & tile_mask) * ranks + (L::from(owner) << slot_bits) + (offset & slot_mask)
+        };
         match self.owners {
             Owners::Divided { block, reciprocal, shift } => {
-                let (ranks, slot_bits) = (L::from(self.ranks() as u32), self.shift);
-                let [slot_mask, tile_mask] = [(1 << slot_bits) - 1, u64::MAX << slot_bits].map(L::truncate);
-                for (first, &cell) in firsts {
+                for (first, &cell) in positions.iter_mut().zip(cells) {
                     let (owner, offset) = divide(cell.into() as u32, block, reciprocal, shift);
-                    let offset = L::from(offset) * L::from(components);
-                    *first =
-                        (offset & tile_mask) * ranks + (L::from(owner) << slot_bits) + (offset & slot_mask);
+                    *first = position(owner, offset.into());
                 }
             }
             Owners::Listed { ref first, shift } => {
-                let (owners, bounds) = (&first[..], self.layout.bounds());
-                for (first, &cell) in firsts {
-                    let cell: u64 = cell.into();
-                    let (owner, offset) = look_up(cell, owners[(cell >> shift) as usize] as usize, bounds);
-                    *first = L::truncate(self.position(owner, offset * u64::from(components)));
+                let (table, bounds, mut owners) = (&first[..], self.layout.bounds(), [0; 64]);
+                // Only the look-ups are scalar, so the rest has a loop of its own.
+                for (firsts, cells) in positions[..cells.len()].chunks_mut(64).zip(cells.chunks(64)) {
+                    for ((offset, owner), &cell) in firsts.iter_mut().zip(&mut owners).zip(cells) {
+                        let found =
+                            look_up(cell.into(), table[(cell.into() >> shift) as usize] as usize, bounds);
+                        (*owner, *offset) = (found as u32, L::truncate(cell.into() - bounds[found]));
+                    }
+                    for (first, &owner) in firsts.iter_mut().zip(&owners) {
+                        *first = position(owner, *first);
+                    }
                 }
             }
         }
@@ -195,15 +203,15 @@ impl Tiling {
     }
 }
 
-/// The owner and the offset of a cell, which lies in the block of `owner` or a later one. It is rarely beyond the next.
+/// The owner of a cell, which lies in the block of `owner` or a later one. It is rarely beyond the next.
 #[inline(always)]
-fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> (Rank, u64) {
+fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> usize {
     owner += usize::from(cell >= bounds[owner + 1]);
     if cell >= bounds[owner + 1] {
         std::hint::cold_path();
         owner += bounds[owner + 1..].partition_point(|&end| end <= cell);
     }
-    (Rank(owner as u32), cell - bounds[owner])
+    owner
 }
 
 /// The quotient and the remainder. The reciprocal is rounded down, so the first guess may be one short.
