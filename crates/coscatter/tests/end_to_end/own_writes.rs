@@ -94,6 +94,22 @@ fn they_need_no_pool_with_any_operation_type_and_number_of_components() {
 }
 
 #[test]
+fn long_stretches_of_writes_to_one_cell_merge_as_any_others_do() {
+    fn check<T: Value>(world: &World, op: Op, value: fn(u64) -> T) {
+        // The strays fall into the middle of batches.
+        let cells = Vec::from_iter((0..600_000).map(|at| if at % 9999 == 0 { 0 } else { 1 + at / 250_000 }));
+        let values = Vec::from_iter((0..cells.len()).map(|at| value(noise(at))));
+        for result in in_every_form(world, &Layout::blocks(5, 1), op, &cells, &values) {
+            assert_same(&bits(result.local()), &combine(op, 5, &cells, &values), &format!("{op:?}"));
+        }
+    }
+    job(&[1], |world| {
+        [Sum, Max, Min, Or, And, Xor].into_iter().for_each(|op| check(world, op, |bits| bits as i64));
+        [Sum, Min].into_iter().for_each(|op| check(world, op, |bits| (bits >> 40) as f64 / 7.0));
+    });
+}
+
+#[test]
 fn located_values_keep_their_payloads() {
     job(&[1], |world| {
         let layout = Layout::blocks(30_000, 1).with_components(2);
