@@ -104,6 +104,29 @@ static void stop_reading(void) { leave(&reading); }
 CONTENDER(BUILD "-read", 1, start_reading, read_cells, stop_reading, commit_block)
 #endif
 
+/* The same writes, added in parts. */
+#if defined IS_NEWEST && defined TASK_scatter
+enum { PART = 100000 };
+static Side adding;
+
+static void accumulate(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
+    coscatter_options options = {.out = block, .out_count = job->owned};
+    coscatter_accumulation *writes;
+    coscatter_result *result;
+    check(coscatter_accumulate(adding.world, adding.grid, COSCATTER_SUM, COSCATTER_F64, &options, &writes));
+    for (size_t at = 0; at < n; at += PART) {
+        size_t count = n - at < PART ? n - at : PART;
+        check(coscatter_accumulate_add(writes, coscatter_array_of(index + at, count), coscatter_array_of(value + at, count)));
+    }
+    check(coscatter_accumulate_finish(&writes, &result));
+    coscatter_result_free(result);
+}
+static void start_adding(const Job *job) { join(&adding, job, "COSCATTER_DURABILITY", "bare"); }
+static void stop_adding(void) { leave(&adding); }
+
+CONTENDER("coscatter-accumulate", 1, start_adding, accumulate, stop_adding)
+#endif
+
 /* The same writes, far apart in a vast array. An older build may have no way to walk the touched cells. */
 #if defined IS_NEWEST && defined TASK_scatter
 enum { STRIDE = 9600, WALKED = 256 };

@@ -35,6 +35,9 @@
 !> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
 !>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and
 !>     have 64 bits, and gives them to coscatter_chunk_add(out, cells, values [, stat]). `type` is the values', such as COSCATTER_F64.
+!> coscatter_accumulate(world, layout, op, type, writes [, tag, fill, deadline, first_index, stat])
+!>     Collective. Opens a coscatter_accumulation, which takes any number of coscatter_accumulate_add(writes, cells, values [, stat]).
+!>     coscatter_accumulate_finish(writes, result [, stat]) commits them, and coscatter_accumulate_refuse(writes, why [, stat]) fails them.
 !> coscatter_gather(world, layout, block, cells, values [, tag, deadline, first_index, stat])
 !>     Collective. Fills values(n), or values(k, n), with those cells of the array of which each rank gives its block.
 !>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
@@ -75,6 +78,8 @@
 !> coscatter_checkpoints.f90 and coscatter_base.f90 describe the other calls.
 module coscatter
   use, intrinsic :: iso_c_binding, only: c_int32_t
+  use coscatter_accumulations, only: coscatter_accumulation, coscatter_accumulate, coscatter_accumulate_finish, &
+                                     coscatter_accumulate_refuse
   use coscatter_base, only: coscatter_config, coscatter_world, coscatter_layout, coscatter_pending, &
                             coscatter_result, coscatter_commit, coscatter_failure, &
                             coscatter_located_f32, coscatter_located_f64, coscatter_located_i32, coscatter_located_i64, &

@@ -1,5 +1,6 @@
 ! The calls that take arrays, once for all types. The typed procedures only describe their arrays, and come here.
 module coscatter_calls
+  use coscatter_accumulations, only: coscatter_accumulation, c_accumulate_add
   use coscatter_arguments
   use coscatter_halos
   use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
@@ -140,15 +141,18 @@ contains
     call release_row(values, OUTPUT)
   end function
 
-  integer(c_int32_t) function chunk_add(out, cells, values) result(status)
-    type(coscatter_chunk), intent(in) :: out
+  !> Gives writes to a chunk or to an accumulation, whose cells have so many `dimensions`.
+  integer(c_int32_t) function add_writes(add, handle, dimensions, cells, values) result(status)
+    procedure(c_chunk_add) :: add
+    type(c_ptr), intent(in) :: handle
+    integer, intent(in) :: dimensions
     type(argument), intent(inout) :: cells, values
     type(c_array) :: given
     call pack_row(cells)
     call pack_row(values)
     given = row_of(values)
-    if (is_misshapen(out%dimensions, cells, values)) given%count = 0 ! The library makes bad input of too few values.
-    status = c_chunk_add(out%handle, row_of(cells), given)
+    if (is_misshapen(dimensions, cells, values)) given%count = 0 ! The library makes bad input of too few values.
+    status = add(handle, row_of(cells), given)
     call release_row(cells, INPUT)
     call release_row(values, INPUT)
   end function

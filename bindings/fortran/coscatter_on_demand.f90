@@ -3,7 +3,7 @@ module coscatter_on_demand
   use coscatter_grids
   implicit none
   private
-  public :: coscatter_chunk, coscatter_callback, coscatter_scatter_from, c_chunk_add
+  public :: coscatter_chunk, coscatter_callback, coscatter_scatter_from, c_chunk_add, address_if
 
   !> Takes the writes of a callback, through coscatter_chunk_add.
   type :: coscatter_chunk

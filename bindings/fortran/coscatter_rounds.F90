@@ -19,7 +19,7 @@ module coscatter_rounds
   public :: coscatter_merge_into, coscatter_layout_ranges, coscatter_layout_grid, coscatter_layout_even_grid
   public :: coscatter_layout_boxes, coscatter_layout_box, coscatter_pattern_begin, coscatter_halo_new, coscatter_shared_new
   public :: coscatter_halo_combine, coscatter_halo_fill, coscatter_halo_begin, coscatter_halo_begin_fill
-  public :: coscatter_halo_wait, coscatter_halo_resume, coscatter_allreduce
+  public :: coscatter_halo_wait, coscatter_halo_resume, coscatter_allreduce, coscatter_accumulate_add
 
 #include "layouts.inc"
 #define EACH "indices.inc"

@@ -42,6 +42,22 @@ END_GENERIC
 #endif
 
 #if IN_ROUNDS
+GENERIC(coscatter_accumulate_add)
+  subroutine SPECIFIC(coscatter_accumulate_add)(writes, cells, values, stat)
+    NAMES
+    type(coscatter_accumulation), intent(in) :: writes
+    integer(INDEX_KIND), intent(in), target :: CELLS
+    VALUE_TYPE, intent(in), target :: VALUES
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    type(argument) :: indices, given
+    call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
+    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
+    call finish(add_writes(c_accumulate_add, writes%handle, writes%dimensions, indices, given), stat)
+#endif
+  end subroutine
+END_GENERIC
+
 GENERIC(coscatter_read)
   subroutine SPECIFIC(coscatter_read)(result, cells, values, stat)
     NAMES
@@ -71,7 +87,7 @@ GENERIC(coscatter_chunk_add)
     type(argument) :: indices, given
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    call finish(chunk_add(out, indices, given), stat)
+    call finish(add_writes(c_chunk_add, out%handle, out%dimensions, indices, given), stat)
 #endif
   end subroutine
 END_GENERIC

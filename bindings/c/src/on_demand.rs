@@ -79,11 +79,8 @@ pub unsafe extern "C" fn coscatter_chunk_add(
 ) -> Code {
     guard_in_callers_floats(|| {
         let out = given(out, "out")?;
-        let added = values.flat().and_then(|(item, values)| match item == out.item {
-            // SAFETY: the arrays are valid during this call, and the values have the chunk's type.
-            true => unsafe { out.chunk.add(cells, values) },
-            false => Err(format!("`values` are {item:?}, but the round's type is {:?}", out.item)),
-        });
+        // SAFETY: the arrays are valid during this call.
+        let added = unsafe { add((out.chunk, out.item), cells, values) };
         Ok(added.inspect_err(|why| _ = out.complaint.get_or_insert_with(|| why.clone()))?)
     })
 }
@@ -109,7 +106,21 @@ fn scatter<T: Element>(
         .map(|it| ResultHandle::new(it).of_items(item)))
 }
 
-trait AnyChunk {
+/// # Safety
+/// The arrays are valid, and the chunk holds such `item`s.
+pub(crate) unsafe fn add(
+    (chunk, item): (&mut dyn AnyChunk, Item),
+    cells: Array,
+    values: Array,
+) -> Checked<()> {
+    match values.flat()? {
+        // SAFETY: the caller's.
+        (given, values) if given == item => unsafe { chunk.add(cells, values) },
+        (given, _) => Err(format!("`values` are {given:?}, but the round's type is {item:?}")),
+    }
+}
+
+pub(crate) trait AnyChunk {
     /// # Safety
     /// The arrays are valid, and the values have the chunk's type.
     unsafe fn add(&mut self, cells: Array, values: Array) -> Checked<()>;
@@ -121,10 +132,10 @@ impl<T: Element> AnyChunk for Chunk<'_, i64, T> {
         unsafe {
             let values = slice(values, "values")?;
             match type_of(cells.r#type)? {
-                Type::I32 => self.extend_widening::<i32>(slice(cells, "cells")?, values),
-                Type::U32 => self.extend_widening::<u32>(slice(cells, "cells")?, values),
-                Type::I64 => self.extend(slice(cells, "cells")?, values),
-                Type::U64 => self.extend_unsigned(slice(cells, "cells")?, values),
+                Type::I32 => self.extend_any::<i32>(slice(cells, "cells")?, values),
+                Type::U32 => self.extend_any::<u32>(slice(cells, "cells")?, values),
+                Type::I64 => self.extend_any::<i64>(slice(cells, "cells")?, values),
+                Type::U64 => self.extend_any::<u64>(slice(cells, "cells")?, values),
                 Type::F32 | Type::F64 => return Err("`cells` must be integers".to_owned()),
             }
         }

@@ -27,13 +27,14 @@ from ._errors import (
     UsageError,
 )
 from ._located import located
-from ._native import Checkpoint, Commit, Halo, Layout, Pattern, Pending, PendingHalo, Scattered, World, join
+from ._native import Accumulation, Checkpoint, Commit, Halo, Layout, Pattern, Pending, PendingHalo, Scattered, World, join
 
 # A free-threaded Python has turned the GIL on for `_native` by now, unless it was told not to.
 if not getattr(sys, "_is_gil_enabled", lambda: True)():
     raise ImportError("coscatter needs the GIL: run Python without PYTHON_GIL=0 and -X gil=0")
 
 __all__ = [
+    "Accumulation",
     "Cancelled",
     "Checkpoint",
     "Commit",

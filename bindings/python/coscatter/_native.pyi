@@ -6,7 +6,7 @@ from typing import Any, Literal, NoReturn, TypeAlias, final
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-__all__ = ["Checkpoint", "Commit", "Halo", "Layout", "Pattern", "Pending", "PendingHalo", "Scattered", "World", "join"]
+__all__ = ["Accumulation", "Checkpoint", "Commit", "Halo", "Layout", "Pattern", "Pending", "PendingHalo", "Scattered", "World", "join"]
 
 _Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 _Box: TypeAlias = Iterable[slice | range | tuple[int, int]]
@@ -82,6 +82,20 @@ class World:
         stored: bool | None = None,
         outside: _Outside = None,
     ) -> Scattered: ...
+    def accumulate(
+        self,
+        layout: Layout,
+        op: _Op,
+        *,
+        dtype: DTypeLike | None = None,
+        out: NDArray[Any] | None = None,
+        tag: int | None = None,
+        fill: complex | None = None,
+        deadline: float | None = None,
+        first_index: int | None = None,
+        stored: bool | None = None,
+        outside: _Outside = None,
+    ) -> Accumulation: ...
     def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0, outside: _Outside = None) -> Pattern: ...
     def halo(self, layout: Layout, ghosts: int | Sequence[int], *, periodic: _Periodic = None) -> Halo: ...
     def shared(self, ids: ArrayLike) -> Halo: ...
@@ -198,6 +212,17 @@ class Pattern:
         tag: int | None = None,
         deadline: float | None = None,
     ) -> NDArray[Any]: ...
+
+@final
+class Accumulation:
+    @property
+    def result(self) -> Scattered: ...
+    def add(self, cells: ArrayLike, values: ArrayLike) -> None: ...
+    def finish(self) -> Scattered: ...
+    def __enter__(self) -> Accumulation: ...
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None, /
+    ) -> None: ...
 
 @final
 class Halo:

@@ -181,6 +181,8 @@ impl<T> Lent<T> {
 
 // SAFETY: the items are only read, like a shared slice, and a `Py` may be dropped on any thread.
 unsafe impl<T: Sync> Send for Lent<T> {}
+// SAFETY: as above.
+unsafe impl<T: Sync> Sync for Lent<T> {}
 
 impl<T> AsRef<[T]> for Lent<T> {
     fn as_ref(&self) -> &[T] {

@@ -2,6 +2,7 @@
 //!
 //! The doc comments of classes and methods are their docstrings. Their types are in `coscatter/_native.pyi`.
 
+mod accumulation;
 mod allreduce;
 mod arrays;
 mod cells;
@@ -33,6 +34,7 @@ static ALLOCATOR: coscatter::Allocator = coscatter::Allocator;
 mod _native {
     #[pymodule_export]
     use crate::{
+        accumulation::Accumulation,
         checkpoint::Checkpoint,
         halo::{Halo, PendingHalo},
         join::join,

@@ -2,7 +2,6 @@
 
 use crate::arrays::{Array, Lent, dtype_of, item_of};
 use crate::cells;
-use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
@@ -10,6 +9,7 @@ use crate::output::Output;
 use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value, extract};
+use crate::{convert, waiting};
 use coscatter::{Chunk, Item, Type, World, with_element};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyException;
@@ -33,14 +33,16 @@ type Ended = PyResult<PyResult<Py<Scattered>>>;
 
 impl OnDemand<'_, '_> {
     pub fn run(&self, world: &World, default_deadline: Option<Duration>) -> Ended {
-        let py = self.layout.py();
-        let dtype =
-            self.dtype.map_or(Ok(dtype_of(py, Item::Plain(Type::F64))), |it| PyArrayDescr::new(py, it))?;
-        let item = item_of(&dtype)
-            .ok_or_else(|| usage(format!("dtype is {dtype}, not a native one of 32 or 64 bits")))?;
+        let item = item_named(self.layout.py(), self.dtype)?;
         let deadline = self.keywords.deadline()?;
         with_element!(item.ty(), run_typed(self, world, item, deadline.or(default_deadline)))
     }
+}
+
+/// That of a `dtype` argument, which is float64 by default.
+pub(crate) fn item_named<'py>(py: Python<'py>, dtype: Option<Argument<'_, 'py>>) -> PyResult<Item> {
+    let dtype = dtype.map_or(Ok(dtype_of(py, Item::Plain(Type::F64))), |it| PyArrayDescr::new(py, it))?;
+    item_of(&dtype).ok_or_else(|| usage(format!("dtype is {dtype}, not a native one of 32 or 64 bits")))
 }
 
 fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Option<Duration>) -> Ended {
@@ -54,25 +56,20 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
         return Err(usage(format!("callback is {:?}, which cannot be called", call.callback)));
     }
 
-    // What the callback raised, or a signal's handler while the round was waited for.
-    let (callback, raised, signalled) = (call.callback.as_unbound(), Mutex::new(None), Mutex::new(None));
+    let (callback, raised) = (call.callback.as_unbound(), Mutex::new(None));
     let make = |range, out: &mut Chunk<i64, T>| {
         let error = make(callback, (layout, item), range, out).err()?;
         Some(lock(&raised).insert(error).to_string())
     };
-    let is_interrupted = || {
-        let error = Python::attach(|py| py.check_signals()).err();
-        error.map(|error| *lock(&signalled) = Some(error)).is_some()
-    };
     let round = (&item.flat_layout(layout), op, options);
-    let pending = match py.detach(|| world.feed(round, items.unwrap_or(0), make, is_interrupted)) {
+    let (fed, interrupt) = waiting::until_interrupted(py, || world.feed(round, items.unwrap_or(0), make));
+    let pending = match fed {
         Ok(open) => {
             Pending::new((open, output), item, deadline.map(|whole| whole.saturating_sub(began.elapsed())))
         }
         Err(error) => return Ok(Err(raise(error))),
     };
     let mut raised = lock(&raised).take();
-    let interrupt = lock(&signalled).take();
     let from_callback = interrupt.is_none();
     if let Some(interrupt) = interrupt.or_else(|| raised.take_if(|it| !it.is_instance_of::<PyException>(py)))
     {
@@ -93,41 +90,64 @@ enum Indices {
     U64(Lent<u64>),
 }
 
-/// Calls the callback, and copies its arrays without the GIL, since the round may be behind.
-fn make<T: Value>(
-    callback: &Py<PyAny>,
-    (layout, item): (&coscatter::Layout, Item),
-    range: Range<usize>,
-    out: &mut Chunk<i64, T>,
-) -> PyResult<()> {
-    let (cells, values) = Python::attach(|py| {
-        py.check_signals()?;
-        let made = callback.bind(py).call1((range.start, range.end))?;
-        let (cells, values): (Bound<PyAny>, Bound<PyAny>) =
-            made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
-        let (cells, values) = (cells::table(&cells, layout)?, Array::new(&values, "values")?);
-        // NumPy takes an empty list for floats, but a range may well have no writes.
-        if values.item != item && !values.shape().contains(&0) {
-            let (found, wanted) = (dtype_of(py, values.item), dtype_of(py, item));
-            return Err(usage(format!(
-                "values has dtype {found}, but the dtype of scatter_from is {wanted}"
-            )));
+/// The arrays of some writes, to be copied without the GIL, since the round may be behind. They must be dropped with it.
+pub(crate) struct Writes<T>(Indices, Lent<T>);
+
+impl<T: Value> Writes<T> {
+    /// For a round that the function of this `name` has opened.
+    pub fn new(
+        (name, layout, item): (&str, &coscatter::Layout, Item),
+        cells: Argument,
+        values: Argument,
+    ) -> PyResult<Self> {
+        let (py, cells, mut array) =
+            (cells.py(), cells::table(cells, layout)?, Array::new(values, "values")?);
+        if array.is_scalar() {
+            let (numpy, count) = (py.import("numpy")?, cells.shape()[0] * layout.components() as usize);
+            let all = numpy.call_method1("empty", (count, dtype_of(py, item)))?;
+            numpy.call_method1("copyto", (&all, values))?;
+            array = Array::new(&all, "values")?;
         }
-        values.check_rows(cells.shape()[0], layout)?;
+        // NumPy takes an empty list for floats, but a range may well have no writes.
+        if array.item != item && !array.shape().contains(&0) {
+            let (found, wanted) = (dtype_of(py, array.item), dtype_of(py, item));
+            return Err(usage(format!("values has dtype {found}, but the dtype of {name} is {wanted}")));
+        }
+        array.check_rows(cells.shape()[0], layout)?;
         let cells = match cells.ty {
             Type::I32 => Indices::I32(cells.lend()?),
             Type::U32 => Indices::U32(cells.lend()?),
             Type::I64 => Indices::I64(cells.lend()?),
             _ => Indices::U64(cells.lend()?),
         };
-        Ok((cells, values.cast(T::TYPE)?.lend::<T>()?))
-    })?;
-    match &cells {
-        Indices::I32(cells) => out.extend_widening(cells.as_ref(), values.as_ref()),
-        Indices::U32(cells) => out.extend_widening(cells.as_ref(), values.as_ref()),
-        Indices::I64(cells) => out.extend(cells.as_ref(), values.as_ref()),
-        Indices::U64(cells) => out.extend_unsigned(cells.as_ref(), values.as_ref()),
+        Ok(Writes(cells, array.cast(T::TYPE)?.lend()?))
     }
-    Python::attach(|_| drop((cells, values)));
+
+    pub fn add_to(&self, out: &mut Chunk<i64, T>) {
+        match &self.0 {
+            Indices::I32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
+            Indices::U32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
+            Indices::I64(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
+            Indices::U64(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
+        }
+    }
+}
+
+/// Calls the callback, and copies its arrays.
+fn make<T: Value>(
+    callback: &Py<PyAny>,
+    (layout, item): (&coscatter::Layout, Item),
+    range: Range<usize>,
+    out: &mut Chunk<i64, T>,
+) -> PyResult<()> {
+    let writes = Python::attach(|py| {
+        py.check_signals()?;
+        let made = callback.bind(py).call1((range.start, range.end))?;
+        let (cells, values): (Bound<PyAny>, Bound<PyAny>) =
+            made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
+        Writes::new(("scatter_from", layout, item), &cells, &values)
+    })?;
+    writes.add_to(out);
+    Python::attach(|_| drop(writes));
     Ok(())
 }

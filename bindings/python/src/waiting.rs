@@ -99,6 +99,15 @@ pub(crate) fn blocking<T: Send>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send,
 ) -> PyResult<T> {
+    let (ended, interrupt) = until_interrupted(py, call);
+    interrupt.map_or_else(|| ended.map_err(raise), Err)
+}
+
+/// The same, but it gives what the call did together with any interruption.
+pub(crate) fn until_interrupted<T: Send>(
+    py: Python<'_>,
+    call: impl FnOnce() -> T + Send,
+) -> (T, Option<PyErr>) {
     fn go_on() -> bool {
         // A handler may call the world, and so come here again.
         let interrupt = INTERRUPT.take().or_else(|| Python::attach(|py| py.check_signals()).err());
@@ -106,6 +115,5 @@ pub(crate) fn blocking<T: Send>(
         INTERRUPT.set(interrupt);
         is_wanted
     }
-    let ended = py.detach(|| coscatter::while_wanted(go_on, call));
-    INTERRUPT.take().map_or_else(|| ended.map_err(raise), Err)
+    (py.detach(|| coscatter::while_wanted(go_on, call)), INTERRUPT.take())
 }

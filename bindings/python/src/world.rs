@@ -1,5 +1,6 @@
 //! One rank's handle on its job.
 
+use crate::accumulation::Accumulation;
 use crate::allreduce::allreduce;
 use crate::checkpoint::{self, Checkpoint};
 use crate::convert;
@@ -193,6 +194,30 @@ impl World {
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.run(&world, self.deadline))?
+    }
+
+    /// Collective: opens a `scatter` that takes its writes in any number of parts, each of them once, by `add`.
+    ///
+    /// They are one round, with the bits and the memory bound of one scatter. Ranks may add unequally often, or never.
+    /// Values have `dtype`, by default float64. Until it is finished, any other collective call of this rank raises UsageError.
+    /// The `deadline` counts anew in each `add`, and in the finish.
+    #[pyo3(signature = (layout, op, *, dtype = None, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None, outside = None))]
+    fn accumulate<'py>(
+        &self,
+        layout: Argument<'_, 'py>,
+        op: Argument<'_, 'py>,
+        dtype: Option<Argument<'_, 'py>>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        fill: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        first_index: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Accumulation> {
+        let (world, keywords) =
+            (self.joined()?, Keywords { out, stored, tag, fill, deadline, first_index, outside });
+        self.unless_refused(op.py(), keywords, || Accumulation::new(&world, [layout, op], dtype, keywords))?
     }
 
     /// Prepares `cells` that stay the same for many rounds. They are not needed afterwards. Not collective.

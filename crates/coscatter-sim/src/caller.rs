@@ -254,7 +254,9 @@ impl Caller {
             (&mut around.agenda.rng, around.habits, 8 * around.scenario.size() as u32);
         let (fails, is_blocked) = (habits.blunder && rng.one_in(rarely), habits.dawdle && rng.one_in(rarely));
         let blocked = if is_blocked { rng.up_to(3 * around.scenario.timeout) } else { Duration::ZERO };
-        OnDemand::new(rng, (loan, layout), (fails, blocked), self.alarm.clone())
+        let mut input = OnDemand::new(rng, (loan, layout), (fails, blocked), self.alarm.clone());
+        input.is_read_once = around.scenario.read_once;
+        input
     }
 
     fn gather(

@@ -68,6 +68,9 @@ struct Args {
     /// Has most callers make their writes on demand, with delays
     #[arg(long)]
     on_demand: bool,
+    /// With --on-demand: they can make them only once, as in an accumulation
+    #[arg(long, requires = "on_demand")]
+    read_once: bool,
     /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
     #[arg(long)]
     out_of_step: bool,
@@ -150,6 +153,7 @@ fn options(args: &Args) -> Options {
         checkpoints: args.checkpoints,
         unstored: args.unstored,
         several_boxes: args.several_boxes,
+        read_once: args.read_once,
         halos: args.halos,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,

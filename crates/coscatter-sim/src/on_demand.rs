@@ -26,6 +26,7 @@ pub struct OnDemand {
     expected_values: usize,
     /// Whether the callback fails in place of ending.
     pub fails: bool,
+    pub is_read_once: bool,
     /// How long one of its calls is blocked.
     blocked: Duration,
     is_making: bool,
@@ -50,6 +51,7 @@ impl OnDemand {
             in_hand: Some(0),
             expected_values: rng.pick(&[values, values, values / 2, values / 50, values * 50]),
             fails,
+            is_read_once: false,
             blocked,
             is_making: false,
             alarm,
@@ -88,7 +90,12 @@ impl Input for OnDemand {
         Some(self.expected_values)
     }
 
+    fn is_read_once(&self) -> bool {
+        self.is_read_once
+    }
+
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
+        assert!(self.in_hand.is_some() || !self.is_read_once, "promise 31: the writes are asked for again");
         let mut alarm = self.alarm.lock().expect("a job has one thread");
         if !std::mem::replace(&mut self.is_making, true) {
             let blocked = if self.rng.one_in(4) { std::mem::take(&mut self.blocked) } else { Duration::ZERO };

@@ -67,6 +67,8 @@ pub struct Options {
     pub patterns: bool,
     /// Every round is one of ghost cells or shared nodes.
     pub halos: bool,
+    /// Writes on demand can be made only once.
+    pub read_once: bool,
     /// Grids have any number of boxes a rank, and perhaps gaps.
     pub several_boxes: bool,
     /// Whether most scatters make their writes on demand. No seed chooses this itself.
@@ -155,6 +157,7 @@ pub struct Scenario {
     pub more_operations: bool,
     pub has_patterns: bool,
     pub has_halos: bool,
+    pub read_once: bool,
     pub several_boxes: bool,
     pub on_demand: bool,
     /// One in so many restarts is on a copy of its store.
@@ -218,6 +221,7 @@ impl Scenario {
             more_operations: options.more_operations,
             has_patterns: options.patterns,
             has_halos: options.halos,
+            read_once: options.read_once,
             several_boxes: options.several_boxes,
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),

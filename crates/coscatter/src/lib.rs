@@ -46,7 +46,7 @@ pub use api::input::Index;
 pub use api::item::Item;
 #[doc(hidden)]
 pub use api::on_demand::check_not_in_callback;
-pub use api::on_demand::{CallbackResult, Chunk};
+pub use api::on_demand::{Accumulation, CallbackResult, Chunk};
 pub use api::options::Options;
 #[doc(hidden)]
 pub use api::output::check_output;

@@ -102,6 +102,7 @@ impl<T: Element> Pending<T> {
         deadline: Option<Duration>,
         input: Option<Owner>,
     ) -> Result<Self> {
+        requests.check_not_accumulating()?;
         let (requests, most_open) = (requests.clone(), job_config.keep as usize - 1);
         let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
         let is_overdue =

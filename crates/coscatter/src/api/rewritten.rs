@@ -147,6 +147,10 @@ impl Input for Rewritten {
         (!self.is_whole).then(|| self.original.expected_values().unwrap_or(all))
     }
 
+    fn is_read_once(&self) -> bool {
+        self.original.is_read_once()
+    }
+
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
         if self.lacks_memory {
             return Ok(Next::NoMemory(self.chunk_writes * (self.widths[0] + self.widths[1])));

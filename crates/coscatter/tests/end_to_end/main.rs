@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod accumulations;
 mod address_space;
 mod answers;
 mod backups;

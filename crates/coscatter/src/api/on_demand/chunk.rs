@@ -6,20 +6,25 @@ use super::queue::{Buffer, Queue, Reader};
 use super::ranges::Ranges;
 use crate::api::input::Index;
 use crate::api::options::Options;
+use crate::api::pending::Pending;
 use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::signals::Blocked;
-use crate::progress::requests::RequestQueue;
-use coscatter_base::{BadInput, Layout, Next, Op};
+use crate::progress::requests::{RequestQueue, is_wanted};
+use coscatter_base::{BadInput, Cells, JobConfig, Layout, Next, Op, Rank};
 use coscatter_core::node::{Call, Request, Ticket};
 use coscatter_data::combine::Element;
 use std::fmt;
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How often a caller who waits for the engine looks whether it has been interrupted.
 const SLICE: Duration = Duration::from_millis(50);
+
+/// What is expected of writes that are made once and fill a buffer. Too many cost little, and too few make small pages.
+const GUESSED_VALUES: usize = 4 << 20;
 
 /// The ticket of a round, and its input.
 type Begun<I, T> = (Result<Ticket>, Arc<Queue<I, T>>);
@@ -35,13 +40,17 @@ pub struct Chunk<'a, I, T> {
     most_writes: usize,
     /// The values of this reading's earlier buffers.
     values_before: usize,
-    ranges: Ranges,
-    call: (&'a World, &'a Layout, Op, Options<T>),
-    began: Instant,
-    is_interrupted: &'a mut dyn FnMut() -> bool,
+    /// None if the writes can be made only once.
+    ranges: Option<Ranges>,
+    requests: Arc<RequestQueue>,
+    call: (JobConfig, Layout, Op, Options<T>),
+    /// The deadline counts from here.
+    pub(super) began: Instant,
+    callback: PhantomData<&'a ()>,
+    is_interrupted: bool,
     /// From the first buffer on.
     round: Option<Begun<I, T>>,
-    has_stopped: bool,
+    pub(super) has_stopped: bool,
 }
 
 impl<I: Index, T: Element> Chunk<'_, I, T> {
@@ -57,9 +66,8 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
         self.extend_widening(cells, values);
     }
 
-    #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
     #[inline]
-    pub fn extend_widening<J: Copy + Into<I>>(&mut self, cells: &[J], values: &[T]) {
+    fn extend_widening<J: Copy + Into<I>>(&mut self, cells: &[J], values: &[T]) {
         let fits = self.buffer.values.len() + values.len() <= self.most_writes * self.width.1;
         if fits && self.are_whole(cells.len(), values.len()) && self.has_room(cells.len(), values.len()) {
             self.buffer.cells.extend(cells.iter().map(|&cell| cell.into()));
@@ -109,7 +117,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             (some_cells, cells) = cells.split_at(for_cells.min(cells.len()));
             (some_values, values) = values.split_at(for_values.min(values.len()));
             if !self.has_room(some_cells.len(), some_values.len()) {
-                return self.stop(Ok(Next::NoMemory(self.call.0.job_config.chunk_bytes())));
+                return self.stop(Ok(Next::NoMemory(self.call.0.chunk_bytes())));
             }
             self.buffer.cells.extend(some_cells.iter().map(|&cell| cell.into()));
             self.buffer.values.extend_from_slice(some_values);
@@ -125,14 +133,24 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
 impl<T: Element> Chunk<'_, i64, T> {
     /// Like [`extend`](Self::extend), with indices that name the same cells as they would in a scatter.
     #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
-    pub fn extend_unsigned(&mut self, cells: &[u64], values: &[T]) {
+    pub fn extend_any<J: Index>(&mut self, cells: &[J], values: &[T]) {
+        match J::as_cells(cells) {
+            Cells::I32(cells) => self.extend_widening(cells, values),
+            Cells::U32(cells) => self.extend_widening(cells, values),
+            Cells::I64(cells) => self.extend(cells, values),
+            Cells::U64(cells) => self.extend_unsigned(cells, values),
+        }
+    }
+
+    fn extend_unsigned(&mut self, cells: &[u64], values: &[T]) {
         const PIECE: usize = 256;
-        let ((indices, components), (_, layout, _, options)) = (self.width, self.call);
+        let ((indices, components), (_, layout, _, options)) = (self.width, &self.call);
         // Only along a periodic axis is a vast index another cell than the negative one of the same bits.
         let wraps = layout.periods().contains(&true) && options.first_index.cast_signed() >= 0;
         if !wraps || !self.are_whole(cells.len(), values.len()) || cells.iter().all(|&it| it >> 63 == 0) {
             return self.extend(bytemuck::cast_slice(cells), values);
         }
+        let layout = layout.clone();
         let (shape, periods) = (layout.shape(), layout.periods());
         let signed = |(at, &index): (usize, &u64)| match (shape[at % indices], periods[at % indices]) {
             (extent @ 1.., true) => (index % extent).cast_signed(),
@@ -144,62 +162,65 @@ impl<T: Element> Chunk<'_, i64, T> {
     }
 }
 
-impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
-    pub(super) fn new(
-        call: (&'a World, &'a Layout, Op, Options<T>),
-        is_interrupted: &'a mut dyn FnMut() -> bool,
-    ) -> Self {
+impl<I: Index, T: Element> Chunk<'_, I, T> {
+    pub(super) fn new(world: &World, (layout, op, options): (&Layout, Op, Options<T>)) -> Self {
+        let call = (world.job_config, layout.clone(), op, options);
         let width = (call.1.dimensions(), call.1.components().max(1) as usize);
         let write_bytes = width.0 * size_of::<I>() + width.1 * size_of::<T>();
         Chunk {
             buffer: Buffer::default(),
             width,
-            most_writes: (call.0.job_config.chunk_bytes() / write_bytes).max(1),
+            most_writes: (call.0.chunk_bytes() / write_bytes).max(1),
             values_before: 0,
-            ranges: Ranges::new(0),
+            ranges: None,
+            requests: world.engine.requests.clone(),
             call,
             began: Instant::now(),
-            is_interrupted,
+            callback: PhantomData,
+            is_interrupted: false,
             round: None,
             has_stopped: false,
         }
     }
 
-    fn requests(&self) -> &'a RequestQueue {
-        &self.call.0.engine.requests
+    /// The round, to be waited for. A caller who gives up has still made its call.
+    pub(super) fn pending(&mut self, rank: Rank) -> Result<Pending<T>> {
+        let (ticket, requests, layout) =
+            (self.begin(false).0.clone()?, self.requests.clone(), self.call.1.clone());
+        let deadline = if self.is_interrupted { Some(Duration::ZERO) } else { self.time_left() };
+        Ok(Pending { requests, ticket, rank, layout, deadline, input: None, element: PhantomData })
     }
 
     /// What is left of the deadline, if there is one.
-    pub(super) fn time_left(&self) -> Option<Duration> {
-        let deadline = self.call.3.deadline.or(self.requests().default_deadline)?;
+    fn time_left(&self) -> Option<Duration> {
+        let deadline = self.call.3.deadline.or(self.requests.default_deadline)?;
         Some(deadline.saturating_sub(self.began.elapsed()))
     }
 
-    /// Reads all `items` as often as the round wants, and gives its ticket.
+    /// Reads all `items` as often as the round wants.
     pub(super) fn fill(
         &mut self,
         items: usize,
         mut callback: impl FnMut(std::ops::Range<usize>, &mut Self) -> Result<(), BadInput>,
-    ) -> Result<Ticket> {
-        (self.ranges, self.values_before) = (Ranges::new(items), 0);
+    ) {
+        (self.ranges, self.values_before) = (Some(Ranges::new(items)), 0);
         while !self.has_stopped {
-            if let Some(range) = self.ranges.next(self.values_before + self.buffer.values.len()) {
+            let values = self.values_before + self.buffer.values.len();
+            if let Some(range) = self.ranges.as_mut().and_then(|it| it.next(values)) {
                 callback(range, self).unwrap_or_else(|failure| self.fail(failure));
             } else {
                 self.hand_over(true);
-                (self.ranges, self.values_before) = (Ranges::new(items), 0);
+                (self.ranges, self.values_before) = (Some(Ranges::new(items)), 0);
             }
             self.await_room();
         }
-        // A caller who gives up has still made its call.
-        self.begin(false).0.clone()
     }
 
     /// Waits until the round takes another buffer, or stops.
     fn await_room(&mut self) {
         while !self.has_stopped {
             let patience = self.time_left().map_or(SLICE, |left| left.min(SLICE));
-            if patience.is_zero() || self.requests().is_forked() {
+            if patience.is_zero() || self.requests.is_forked() {
                 self.has_stopped = true;
             } else if let Some(wants_more) =
                 self.round.as_ref().map_or(Some(true), |it| it.1.wants_more(patience))
@@ -207,14 +228,19 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
                 self.has_stopped = !wants_more;
                 return;
             } else {
-                self.has_stopped = (self.is_interrupted)();
+                self.is_interrupted = !is_wanted();
+                self.has_stopped = self.is_interrupted;
             }
         }
     }
 
-    fn hand_over(&mut self, is_last: bool) {
+    pub(super) fn hand_over(&mut self, is_last: bool) {
         self.values_before += self.buffer.values.len();
-        self.buffer.expected_values = self.ranges.expected_values(self.values_before);
+        self.buffer.expected_values = match &self.ranges {
+            Some(ranges) => ranges.expected_values(self.values_before),
+            None if is_last => self.values_before,
+            None => GUESSED_VALUES.max(2 * self.values_before),
+        };
         self.buffer.is_last = is_last;
         if self.round.is_none() {
             self.begin(is_last);
@@ -225,7 +251,7 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
             if let Some((_, queue)) = self.round.as_ref().filter(|_| !self.has_stopped) {
                 let must_wake;
                 (self.buffer, must_wake) = queue.put(std::mem::take(&mut self.buffer));
-                must_wake.then(|| self.requests().wake_engine());
+                must_wake.then(|| self.requests.wake_engine());
             }
         }
         self.empty();
@@ -245,18 +271,23 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
 
     /// Begins the round with what the buffer holds, unless it has begun.
     fn begin(&mut self, is_whole: bool) -> &Begun<I, T> {
-        let ((world, layout, op, options), requests) = (self.call, self.requests());
+        let (&(ref job_config, ref layout, op, options), requests) = (&self.call, &self.requests);
         self.round.get_or_insert_with(|| {
             let _blocked = Blocked::new();
             // The buffer may have taken the last bytes.
             crate::os::spare::make_room();
             let (queue, in_hand) = (Queue::new(!is_whole), std::mem::take(&mut self.buffer));
-            world.expect_scatter(layout, in_hand.expected_values);
-            let first_index = options.first_index;
-            let input =
-                Box::new(Reader { queue: queue.clone(), in_hand, first_index, is_whole, has_ended: false });
-            let input =
-                Rewriting::new(&options, layout, T::values(&[])).apply((&world.job_config, layout), input);
+            requests.expect_scatter(job_config, layout, in_hand.expected_values);
+            let (first_index, is_read_once) = (options.first_index, self.ranges.is_none() && !is_whole);
+            let input = Box::new(Reader {
+                queue: queue.clone(),
+                in_hand,
+                first_index,
+                is_whole,
+                is_read_once,
+                has_ended: false,
+            });
+            let input = Rewriting::new(&options, layout, T::values(&[])).apply((job_config, layout), input);
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
             let ticket = requests.open(|ticket| Request::Begin(ticket, call));
             // A caller who has nothing more to make may drive the engine itself.
@@ -266,15 +297,15 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
     }
 
     /// Fails the round everywhere, unless it needs no more writes.
-    fn fail(&mut self, failure: BadInput) {
+    pub(super) fn fail(&mut self, failure: BadInput) {
         self.stop(Err(failure));
     }
 
     fn stop(&mut self, failure: Result<Next, BadInput>) {
-        if !std::mem::replace(&mut self.has_stopped, true) && !self.requests().is_forked() {
+        if !std::mem::replace(&mut self.has_stopped, true) && !self.requests.is_forked() {
             self.empty();
             self.begin(false).1.fail(failure);
-            self.requests().wake_engine();
+            self.requests.wake_engine();
         }
     }
 }

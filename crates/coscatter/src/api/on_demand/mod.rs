@@ -1,9 +1,11 @@
 //! Writes made on demand: a producer and a consumer. The caller's thread runs the callback, while the engine partitions what it made before.
 
+mod accumulation;
 mod chunk;
 mod queue;
 mod ranges;
 
+pub use accumulation::Accumulation;
 pub use chunk::Chunk;
 
 use crate::api::input::Index;
@@ -17,7 +19,6 @@ use crate::progress::requests::InCallback;
 use coscatter_base::{BadInput, Fault, Layout, Op};
 use coscatter_data::combine::Element;
 use std::fmt::Display;
-use std::marker::PhantomData;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -109,7 +110,7 @@ impl World {
                 Some(complaint)
             })
         };
-        let pending = self.feed((layout, op, options), items, contained, || false);
+        let pending = self.feed((layout, op, options), items, contained);
         let Some(payload) = panic else { return pending?.wait() };
         drop(pending.and_then(|pending| pending.wait_unheard(None, true)));
         resume_unwind(payload)
@@ -117,27 +118,25 @@ impl World {
 
     /// Runs `callback`, which gives its complaint if it fails, until the round needs it no more.
     ///
-    /// It also stops at the deadline, or if `is_interrupted` while it waits. The round must then be given up.
+    /// It also stops at the deadline, or if a wait is no longer [wanted](crate::while_wanted). The round must then be given up.
     #[doc(hidden)] // For Python, which waits in slices.
     pub fn feed<I: Index, T: Element>(
         &self,
         (layout, op, options): (&Layout, Op, Options<T>),
         items: usize,
         mut callback: impl FnMut(Range<usize>, &mut Chunk<I, T>) -> Option<String>,
-        mut is_interrupted: impl FnMut() -> bool,
     ) -> Result<Pending<T>> {
         spare::make_room();
         let _in_callback = InCallback::enter()?;
-        let requests = self.engine.requests.clone();
-        let mut chunk = Chunk::new((self, layout, op, options), &mut is_interrupted);
-        let ticket = chunk.fill(items, |range, out| match callback(range.clone(), out) {
+        self.engine.requests.check_not_accumulating()?;
+        let mut chunk = Chunk::new(self, (layout, op, options));
+        chunk.fill(items, |range, out| match callback(range.clone(), out) {
             None => Ok(()),
             Some(complaint) => {
                 let why = Fault::brief(&format!("{CALLBACK_FAILED} for the items {range:?}: {complaint}"));
                 Err(BadInput::Refused { why })
             }
-        })?;
-        let (layout, deadline) = (layout.clone(), chunk.time_left());
-        Ok(Pending { requests, ticket, rank: self.rank, layout, deadline, input: None, element: PhantomData })
+        });
+        chunk.pending(self.rank)
     }
 }

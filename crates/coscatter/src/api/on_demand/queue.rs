@@ -87,6 +87,7 @@ pub(super) struct Reader<I, T> {
     pub first_index: u64,
     /// The first chunk is also the last. It is then an array like any other, and stays for all readings.
     pub is_whole: bool,
+    pub is_read_once: bool,
     /// The last reading has ended, and no other has been asked for.
     pub has_ended: bool,
 }
@@ -99,6 +100,10 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
 
     fn expected_values(&self) -> Option<usize> {
         (!self.is_whole).then_some(self.in_hand.expected_values)
+    }
+
+    fn is_read_once(&self) -> bool {
+        self.is_read_once
     }
 
     fn next_chunk(&mut self) -> Result<Next, BadInput> {

@@ -20,6 +20,11 @@ pub fn while_wanted<T>(go_on: fn() -> bool, call: impl FnOnce() -> T) -> T {
     with_question(Some(go_on), call)
 }
 
+/// Whether a wait that is for no ticket should go on.
+pub(crate) fn is_wanted() -> bool {
+    GO_ON.get().is_none_or(|go_on| with_question(None, || with_signals(go_on)))
+}
+
 fn with_question<T>(go_on: Option<fn() -> bool>, call: impl FnOnce() -> T) -> T {
     struct Restore(Option<fn() -> bool>);
     impl Drop for Restore {

@@ -7,9 +7,9 @@ mod permits;
 mod rounds;
 mod tickets;
 
-pub(crate) use callbacks::InCallback;
+pub(crate) use callbacks::{Accumulating, InCallback};
 pub use interrupts::while_wanted;
-pub(crate) use interrupts::withheld;
+pub(crate) use interrupts::{is_wanted, withheld};
 pub(crate) use permits::{Permit, Permits};
 
 use crate::error::{Error, Result};
@@ -132,6 +132,7 @@ pub(crate) struct RequestQueue {
     state: Monitor<State>,
     /// For an engine that polls, which would otherwise take the lock all the time.
     has_messages: AtomicBool,
+    is_accumulating: AtomicBool,
     /// Where the engine logs.
     logs: tracing::Dispatch,
     waker: Arc<mio::Waker>,
@@ -160,6 +161,7 @@ impl RequestQueue {
             engine,
             state,
             has_messages: AtomicBool::new(false),
+            is_accumulating: AtomicBool::new(false),
             logs,
             waker,
             process,

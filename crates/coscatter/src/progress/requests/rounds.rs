@@ -31,6 +31,7 @@ impl RequestQueue {
         deadline: Option<Duration>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Answer> {
+        self.check_not_accumulating()?;
         let request = |ticket| Request::Begin(ticket, call);
         match go_on {
             Some(go_on) => self.ask_while(deadline, go_on, request),

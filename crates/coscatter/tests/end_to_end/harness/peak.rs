@@ -36,8 +36,22 @@ pub fn deposit(world: &World, layout: &Layout, writes: usize) -> Result<Got, Err
     let result = world.scatter_from(layout, Sum, writes, |range, out| {
         range.for_each(|item| out.push(item as u64 * 7919 % cells, 1.0))
     })?;
+    growth(world, &result, before)
+}
+
+pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, Error> {
+    let (before, mut all) =
+        (status_bytes("VmRSS"), world.accumulate(layout, Sum, coscatter::Options::new())?);
+    for first in (0..writes as u64).step_by(1024) {
+        let cells: [u64; 1024] = std::array::from_fn(|nth| (first + nth as u64) * 7919 % layout.cells());
+        all.add(&cells, &[1.0; 1024])?;
+    }
+    growth(world, &all.finish()?, before)
+}
+
+fn growth(world: &World, result: &coscatter::Scattered<f64>, before: u64) -> Result<Got, Error> {
     let (grown_bytes, sum) = (status_bytes("VmHWM") - before, result.local().iter().sum::<f64>() as u64);
-    Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(layout), sum })
+    Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(result.layout()), sum })
 }
 
 /// Rank 0 reads another's block from so many threads at once, and then its threads take turns at scatters.

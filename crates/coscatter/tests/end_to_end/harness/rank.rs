@@ -59,6 +59,8 @@ pub enum Order {
     Storm(Storm),
     /// Makes so many writes on demand, and says by how much the memory grew and may grow.
     Deposit(usize),
+    /// Adds them to an accumulation, and says the same.
+    Accumulate(usize),
     /// Makes these rounds, and says the same.
     Flood(Flood),
     /// Calls from so many threads, and says the same.
@@ -239,6 +241,7 @@ impl Caller {
                 storm.run(&self.world, || send(&self.line, &Got::Done).unwrap()).map(Got::Touched)
             }
             Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
+            Order::Accumulate(writes) => peak::accumulate(&self.world, &self.layout, writes),
             Order::Crowd(threads) => peak::crowd(&self.world, &self.layout, threads),
             Order::ReadPast(round, threads) => {
                 let cells = |rank| Vec::from_iter(self.layout.block(rank));

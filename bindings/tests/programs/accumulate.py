@@ -1,0 +1,71 @@
+"""Accumulations from Python, on three ranks, against one scatter of the same writes."""
+
+import numpy as np
+import pytest
+
+import coscatter
+from coscatter import Cancelled, Layout, RoundFailed, UsageError
+
+
+def the_bits_are_those_of_one_scatter(world, layout, count):
+    random, count = np.random.default_rng(world.rank), [count, 0, count // 7][world.rank]
+    cells = random.integers(-1, layout.shape, (count, len(layout.shape)))
+    cells = cells if len(layout.shape) > 1 else cells[:, 0]
+    # The later values are far larger than any that the plan has seen.
+    values = random.normal(size=(count, layout.components)) * np.logspace(0, 60, count)[:, None]
+    due = world.scatter(layout, "sum", cells, values, outside="skip")
+    with world.accumulate(layout, "sum", outside="skip", tag=9) as writes:
+        for start in range(0, count, 100_001):
+            some_cells, some_values = cells[start:][:100_001].astype("i4"), values[start:][:100_001].copy()
+            writes.add(some_cells, some_values)
+            some_cells[:], some_values[:] = 0, 1
+    assert writes.result.local.tobytes() == due.local.tobytes() and writes.result.tag == 9
+
+
+def no_other_round_is_made_meanwhile(world, layout):
+    earlier, out = world.scatter(layout, "sum", [0], [1]), np.empty(1, "i4")
+    writes = world.accumulate(layout, "sum", dtype="i4", out=out)
+    writes.add([0, 1, 2, 2], 5)
+    for call in [
+        lambda: world.allreduce("sum", 1),
+        lambda: world.accumulate(layout, "sum"),
+        lambda: world.begin(layout, "sum", [], []),
+        world.close,
+    ]:
+        with pytest.raises(UsageError, match="accumulation open"):
+            call()
+    assert earlier.read([0]) == 3
+    assert writes.finish() is writes.result and out == [15, 15, 30][world.rank]
+    with pytest.raises(UsageError, match="finished"):
+        writes.add([0], 1)
+
+
+def a_mistake_on_one_rank_fails_everywhere(world, layout, count):
+    for words, mistake in [
+        ("index 3 at position", lambda writes: writes.add([3], [1.0])),
+        ("dtype of accumulate is float64", lambda writes: writes.add([0], [1])),
+        ("2 indices need", lambda writes: writes.add([0, 1], [1.0])),
+        ("division by zero", lambda writes: 1 / 0),
+    ]:
+        is_own = world.rank == 1 and "zero" in words
+        with (
+            pytest.raises(ZeroDivisionError if is_own else RoundFailed, match=words),
+            world.accumulate(layout, "sum") as writes,
+        ):
+            writes.add(np.zeros(count, int), 1)
+            if world.rank == 1:
+                mistake(writes)
+    with pytest.raises(Cancelled if world.rank == 1 else RoundFailed, match=r"rank 1 .*unfinished"):
+        if world.rank == 1:
+            world.accumulate(layout, "sum").add(np.zeros(count, int), 1)
+        world.accumulate(layout, "sum").finish()
+
+
+with coscatter.join(budget="16MiB") as world:
+    the_bits_are_those_of_one_scatter(world, Layout.blocks(3_000_000, 3), 2_500_000)
+    the_bits_are_those_of_one_scatter(world, Layout.even_grid((90, 50), (3, 1), components=3), 300_000)
+    the_bits_are_those_of_one_scatter(world, Layout.blocks(10, 3), 50)
+    for count in [1, 200_000]:
+        a_mistake_on_one_rank_fails_everywhere(world, Layout.blocks(3, 3), count)
+    no_other_round_is_made_meanwhile(world, Layout.blocks(3, 3))
+print("passed")

@@ -1,0 +1,124 @@
+//! Writes that the caller adds as it goes, and that are never asked for again.
+//!
+//! Invariant: while a rank accumulates it makes no other collective call, so the round has its place however late it begins.
+
+use super::chunk::Chunk;
+use crate::api::input::Index;
+use crate::api::options::Options;
+use crate::api::scattered::Scattered;
+use crate::api::world::World;
+use crate::error::{Error, Result};
+use crate::os::spare;
+use crate::progress::requests::Accumulating;
+use coscatter_base::{BadInput, Fault, Layout, Op, Rank};
+use coscatter_data::combine::Element;
+use std::fmt;
+use std::time::Instant;
+
+/// A scatter whose writes are being added, from [`World::accumulate`].
+///
+/// If it is dropped unfinished, its round fails everywhere, and this rank's next call is [cancelled](Error::Cancelled).
+#[must_use = "only `finish` commits the writes"]
+pub struct Accumulation<T: Element> {
+    chunk: Chunk<'static, i64, T>,
+    rank: Rank,
+    /// Once its round has been waited for, the error of any further call.
+    state: Result<Accumulating>,
+}
+
+/// Rounds whose writes are added as they are made.
+impl World {
+    /// Opens a [scatter](World::scatter) that takes its writes in any number of parts, each of them once. Collective.
+    ///
+    /// They are one round, with the bits and the memory bound of one scatter. Ranks may add unequally often, or never.
+    ///
+    /// # Errors
+    /// [`Error::Usage`] if this rank has another open. Until this one is finished, any other collective call gets that too.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Options, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let mut writes = world.accumulate(&Layout::blocks(2, 1), Sum, Options::new())?;
+    /// for mass in [1e100, 1.0, -1e100] {
+    ///     writes.add(&[1_u32], &[mass])?;
+    /// }
+    /// assert_eq!(writes.finish()?.local(), [0.0, 1.0]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn accumulate<T: Element>(
+        &self,
+        layout: &Layout,
+        op: Op,
+        options: Options<T>,
+    ) -> Result<Accumulation<T>> {
+        spare::make_room();
+        let state = Ok(Accumulating::enter(&self.engine.requests)?);
+        Ok(Accumulation { chunk: Chunk::new(self, (layout, op, options)), rank: self.rank, state })
+    }
+}
+
+impl<T: Element> Accumulation<T> {
+    /// Copies some writes. Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
+    ///
+    /// # Errors
+    /// Those of [`finish`](Self::finish), if the round has ended already. Any later call gives the same.
+    pub fn add<I: Index>(&mut self, cells: &[I], values: &[T]) -> Result<()> {
+        self.add_with(|chunk| chunk.extend_any(cells, values))
+    }
+
+    #[doc(hidden)] // For the bindings, which add to it as a callback does.
+    pub fn add_with<R>(&mut self, add: impl FnOnce(&mut Chunk<i64, T>) -> R) -> Result<R> {
+        self.enter()?;
+        let added = add(&mut self.chunk);
+        if self.chunk.has_stopped { Err(self.failure()) } else { Ok(added) }
+    }
+
+    /// Commits all that has been added. The deadline of the options counts anew in this and in each `add`.
+    ///
+    /// # Errors
+    /// Those of [`World::scatter`].
+    pub fn finish(mut self) -> Result<Scattered<T>> {
+        self.enter()?;
+        self.chunk.hand_over(true);
+        self.wait()
+    }
+
+    /// Fails the round everywhere as bad input, in the place of [`finish`](Self::finish).
+    pub fn refuse(&mut self, why: &str) -> Error {
+        self.enter().err().unwrap_or_else(|| {
+            self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
+            self.failure()
+        })
+    }
+
+    fn enter(&mut self) -> Result<()> {
+        self.chunk.began = Instant::now();
+        self.state.as_ref().map(drop).map_err(Error::clone)
+    }
+
+    fn wait(&mut self) -> Result<Scattered<T>> {
+        let result = self.chunk.pending(self.rank).and_then(|pending| pending.wait());
+        let finished = || Error::Usage("this accumulation is finished".into());
+        self.state = Err(result.as_ref().err().cloned().unwrap_or_else(finished));
+        result
+    }
+
+    fn failure(&mut self) -> Error {
+        self.wait().expect_err("a round whose input has no end commits nothing")
+    }
+}
+
+impl<T: Element> Drop for Accumulation<T> {
+    fn drop(&mut self) {
+        if self.state.is_ok() {
+            self.chunk.fail(BadInput::Refused { why: "it left its accumulation unfinished".into() });
+            drop(self.chunk.pending(self.rank));
+        }
+    }
+}
+
+impl<T: Element> fmt::Debug for Accumulation<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Accumulation").finish_non_exhaustive()
+    }
+}

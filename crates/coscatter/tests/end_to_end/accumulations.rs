@@ -1,0 +1,49 @@
+//! Writes that are added as they are made. The bindings' tests check their bits and their mistakes.
+
+use crate::harness::processes::Job;
+use crate::harness::rank::{Got, Order};
+use crate::harness::threads::job_with;
+use coscatter::{Error, Fault, Layout, Options, Rank, Round, Sum};
+use std::sync::Barrier;
+use std::time::Duration;
+
+#[test]
+fn memory_stays_within_its_bound_when_an_accumulation_is_many_times_the_budget() {
+    const WRITES: usize = 16 << 20;
+    let job = Job::start(&[1, 1], &[("COSCATTER_BUDGET", "16MiB")]);
+    job.order(&job.all(), Order::Accumulate(WRITES));
+    let sums = job.all().into_iter().map(|rank| match job.got(rank) {
+        Got::Memory { grown_bytes, bound_bytes, sum } if grown_bytes <= bound_bytes => sum,
+        other => panic!("rank {rank} got {other:?}"),
+    });
+    assert_eq!(sums.sum::<u64>(), 2 * WRITES as u64);
+    job.close();
+}
+
+#[test]
+fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_each_write_once() {
+    let (barrier, layout, cells) = (Barrier::new(2), Layout::blocks(100_000, 2), Vec::from_iter(0..100_000));
+    job_with(
+        &[1, 1],
+        |config| config.budget_bytes = 16 << 20,
+        |world| {
+            let add_all = |options| {
+                let mut writes = world.accumulate(&layout, Sum, options)?;
+                (0..40).try_for_each(|_| writes.add(&cells, &cells)).and_then(|()| writes.finish())
+            };
+            if world.rank() == 0 {
+                let error = add_all(Options::new().deadline(Duration::from_millis(100))).unwrap_err();
+                assert!(matches!(error, Error::InDoubt { round: Round(1), .. }), "{error}");
+            }
+            barrier.wait();
+            let error = if world.rank() == 0 {
+                world.outcome(Round(1), None).err()
+            } else {
+                add_all(Options::new()).err()
+            };
+            assert_eq!(error.unwrap().fault(), Some(&Fault::GaveUp { rank: Rank(0) }));
+            let sums = add_all(Options::new()).unwrap();
+            assert!(sums.touched().eq(sums.local_cells().map(|cell| (cell, 80 * cell as i32))));
+        },
+    );
+}
