@@ -22,6 +22,17 @@ def the_bits_are_those_of_one_scatter(world, layout, count):
     assert writes.result.local.tobytes() == due.local.tobytes() and writes.result.tag == 9
 
 
+def local_writes_may_be_followed_by_many_others(world):
+    layout, random = Layout.blocks(60_000, 3), np.random.default_rng(world.rank)
+    cells = np.concatenate(
+        [random.choice(layout.block(world.rank), 200_000), random.integers(0, 30_000, 1_500_000)]
+    )
+    values = random.normal(size=len(cells))
+    with world.accumulate(layout, "sum") as writes:
+        writes.add(cells, values)
+    assert writes.result.local.tobytes() == world.scatter(layout, "sum", cells, values).local.tobytes()
+
+
 def no_other_round_is_made_meanwhile(world, layout):
     earlier, out = world.scatter(layout, "sum", [0], [1]), np.empty(1, "i4")
     writes = world.accumulate(layout, "sum", dtype="i4", out=out)
@@ -65,6 +76,7 @@ with coscatter.join(budget="16MiB") as world:
     the_bits_are_those_of_one_scatter(world, Layout.blocks(3_000_000, 3), 2_500_000)
     the_bits_are_those_of_one_scatter(world, Layout.even_grid((90, 50), (3, 1), components=3), 300_000)
     the_bits_are_those_of_one_scatter(world, Layout.blocks(10, 3), 50)
+    local_writes_may_be_followed_by_many_others(world)
     for count in [1, 200_000]:
         a_mistake_on_one_rank_fails_everywhere(world, Layout.blocks(3, 3), count)
     no_other_round_is_made_meanwhile(world, Layout.blocks(3, 3))

@@ -147,8 +147,7 @@ impl Source {
         let room = Room::new(context, if region.may_free_pages() { pool_bytes } else { 0 });
         let picked =
             pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
-        // The merger waits for a reader's tables, so the rest of its input can't be streamed meanwhile.
-        let reader = if pattern.is_none() && !input.is_read_once() {
+        let reader = if pattern.is_none() {
             Reader::new(context, (&*input, values), room.tables(), leftovers).map(Box::new)
         } else {
             None
@@ -296,6 +295,9 @@ impl Source {
                     (pool, stats),
                 )?;
                 stats.writes = (it.written + self.own.values) as u64;
+                if staged.is_some() && input.is_read_once() {
+                    reader.retire(context, &mut self.own)?;
+                }
                 if reader.ends_quantum() || !worked || staged.is_some() {
                     break Ok((worked, staged));
                 }

@@ -4,7 +4,7 @@
 //! change, the partitioner's checksum shows whether what is left has.
 
 use super::{Own, SLOTS_A_WRITE};
-use crate::combine::{BATCH_WRITES, Tiles};
+use crate::combine::{BATCH_WRITES, NoMemory, Tiles};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
@@ -211,6 +211,28 @@ impl Reader {
         Reading { reader: self, context, input, own, accumulators }
     }
 
+    /// Gives `own` the tables, unless it has them.
+    fn hand_over(&mut self, context: &Context, own: &mut Own) -> Result<(), NoMemory> {
+        if std::mem::take(&mut self.is_first) {
+            let (offset, shift) = (self.offset, context.routes.tiling.shift());
+            let tables =
+                self.tiles.take_tables().map(|(tile, table)| (offset + ((tile as u64) << shift), table));
+            own.hold(
+                context,
+                tables,
+                (self.earlier + self.read - self.left) * context.spec.components as usize,
+            );
+        }
+        Ok(())
+    }
+
+    /// Leaves all further writes of an input that is read once. The merger waits for the tables, so it could take none of those.
+    pub fn retire(&mut self, context: &Context, own: &mut Own) -> Result<(), NoMemory> {
+        self.lacking.fill(OPENING_WRITES);
+        self.most_tiles = 0;
+        self.hand_over(context, own)
+    }
+
     /// Reads on in the input's chunk, until the leftovers fill theirs or a quantum is over.
     fn read(
         &mut self,
@@ -230,8 +252,10 @@ impl Reader {
             .map(|all| (all, all.len() / count.max(1)));
         let most_halves = CHUNK_BYTES.min(context.settings.job_config.chunk_bytes()) / 4;
         let (mut cells, mut missed) = ([0; BATCH_WRITES], [0; BATCH_WRITES]);
-        let (batch, is_on_demand) =
-            ((BATCH_WRITES >> components.ilog2()).max(1), input.expected_values().is_some());
+        let (batch, may_change) = (
+            (BATCH_WRITES >> components.ilog2()).max(1),
+            input.expected_values().is_some() && !input.is_read_once(),
+        );
         while self.read < count
             && self.effort < 4 * QUANTUM
             && self.leftovers.0.iter().map(|it| it.halves).sum::<usize>() <= most_halves
@@ -243,7 +267,7 @@ impl Reader {
                     layout
                         .number_near(context.me().index(), writes.cells, writes.first_index, first, cells)
                         .map_err(|bad| bad.after(self.earlier))?;
-                    if is_on_demand {
+                    if may_change {
                         let (all, halves) = columns[1];
                         self.checksums.0.add(
                             cast_slice(cells),
@@ -331,13 +355,11 @@ struct Reading<'a> {
 impl Reading<'_> {
     fn end(&mut self) -> Result<Next, BadInput> {
         let Reading { reader, context, own, .. } = self;
-        let (writes, left) = (std::mem::take(&mut reader.earlier), std::mem::take(&mut reader.left));
-        if std::mem::take(&mut reader.is_first) {
-            let (offset, shift) = (reader.offset, context.routes.tiling.shift());
-            let tables =
-                reader.tiles.take_tables().map(|(tile, table)| (offset + ((tile as u64) << shift), table));
-            own.hold(context, tables, (writes - left) * context.spec.components as usize);
+        if let Err(lack) = reader.hand_over(context, own) {
+            return Ok(Next::NoMemory(lack.0));
         }
+        let writes = std::mem::take(&mut reader.earlier);
+        reader.left = 0;
         reader.lacking.clear();
         let checksum = (std::mem::take(&mut reader.checksums.0), writes);
         if *reader.checksums.1.get_or_insert(checksum) == checksum {
