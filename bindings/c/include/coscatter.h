@@ -27,6 +27,10 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// A scatter whose writes are being added, by one thread at a time. It is released by coscatter_accumulate_finish
+// or coscatter_accumulate_refuse, and in no other way.
+typedef struct coscatter_accumulation coscatter_accumulation;
+
 // Takes the writes of a callback. It is valid until that call of the callback returns, for one thread at a time.
 typedef struct coscatter_chunk coscatter_chunk;
 
@@ -65,16 +69,6 @@ typedef int32_t coscatter_op;
 // of such items, but coscatter_memory_bound and the limit on components count each as two.
 typedef int32_t coscatter_type;
 
-// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
-typedef struct coscatter_array {
-    // The first item. It may be NULL if there are none.
-    const void *data;
-    // The number of items.
-    size_t count;
-    // Their type. Indices may have any of the integer types.
-    coscatter_type type;
-} coscatter_array;
-
 // What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
 typedef struct coscatter_options {
     // A name of the caller's for the round, such as its step and field. The same on all ranks.
@@ -102,6 +96,16 @@ typedef struct coscatter_options {
     // True if the array of `values` has only one item, or those of one cell, which serve all writes. Ranks may differ.
     bool single_value;
 } coscatter_options;
+
+// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
+typedef struct coscatter_array {
+    // The first item. It may be NULL if there are none.
+    const void *data;
+    // The number of items.
+    size_t count;
+    // Their type. Indices may have any of the integer types.
+    coscatter_type type;
+} coscatter_array;
 
 // A committed round.
 typedef struct coscatter_commit {
@@ -402,6 +406,30 @@ typedef struct coscatter_world_info {
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
+
+// Collective: opens a scatter that takes its writes, with values of `type`, in any number of parts, each of them once.
+// They are one round, with the bits and the memory bound of one scatter. Ranks may add unequally often, or never.
+// Until it is finished, any other collective call of this rank gives COSCATTER_USAGE.
+coscatter_status coscatter_accumulate(const struct coscatter_world *world,
+                                      const struct coscatter_layout *layout,
+                                      coscatter_op op,
+                                      coscatter_type type,
+                                      const struct coscatter_options *options,
+                                      struct coscatter_accumulation **writes);
+
+// Copies some writes, from arrays like those of coscatter_scatter. Once the budget is full it waits for the round, and so
+// for the other ranks to add or to finish. Bad arguments fail the round. After an error, any later call gives the same.
+coscatter_status coscatter_accumulate_add(struct coscatter_accumulation *writes,
+                                          struct coscatter_array cells,
+                                          struct coscatter_array values);
+
+// Commits all that has been added, releases the accumulation and sets `*writes` to NULL.
+// The deadline of its options counts anew in this and in each coscatter_accumulate_add.
+coscatter_status coscatter_accumulate_finish(struct coscatter_accumulation **writes,
+                                             struct coscatter_result **result);
+
+// In the place of coscatter_accumulate_finish: fails the round everywhere as bad input, saying `why`.
+coscatter_status coscatter_accumulate_refuse(struct coscatter_accumulation **writes, const char *why);
 
 // Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
 // same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
