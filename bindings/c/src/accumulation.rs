@@ -2,15 +2,15 @@
 
 use crate::args::{self, Checked, cleared, given};
 use crate::array::Array;
-use crate::codes::{OpCode, TypeCode, item_of, op_of};
+use crate::codes::{OpCode, TypeCode, item_of, op_of, with_index};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
-use crate::on_demand;
+use crate::on_demand::{numbers_of, slice};
 use crate::options::Options;
 use crate::output::Output;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Accumulation, Element, Item, Layout, Op, World, with_element};
+use coscatter::{Accumulation, Element, Index, Item, Layout, Op, World, with_element};
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
@@ -47,7 +47,8 @@ pub unsafe extern "C" fn coscatter_accumulate(
     })
 }
 
-/// Copies some writes, from arrays like those of coscatter_scatter. Once the budget is full it waits for the round, and so
+/// Adds some writes, from arrays like those of coscatter_scatter, which are not needed afterwards.
+/// Once the budget is full it waits for the round, and so
 /// for the other ranks to add or to finish. Bad arguments fail the round. After an error, any later call gives the same.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_accumulate_add(
@@ -100,6 +101,17 @@ unsafe fn open<T: Element>(
     Ok(world.accumulate(layout, op, options).map(|writes| AccumulationHandle(Box::new((writes, out)), item)))
 }
 
+/// # Safety
+/// The arrays are valid, and hold `I`s and `T`s.
+unsafe fn add<I: Index, T: Element>(
+    writes: &mut Accumulation<T>,
+    cells: Array,
+    values: Array,
+) -> Checked<coscatter::Result<()>> {
+    // SAFETY: the caller's.
+    Ok(unsafe { writes.add::<I>(slice(cells, "cells")?, slice(values, "values")?) })
+}
+
 trait AnyAccumulation: Send {
     /// # Safety
     /// The arrays are valid, and it holds such `item`s.
@@ -111,8 +123,10 @@ trait AnyAccumulation: Send {
 impl<T: Element> AnyAccumulation for (Accumulation<T>, Output<T>) {
     unsafe fn add(&mut self, item: Item, cells: Array, values: Array) -> coscatter::Result<()> {
         // SAFETY: the caller's.
-        let checked = self.0.add_with(|chunk| unsafe { on_demand::add((chunk, item), cells, values) })?;
-        checked.map_err(|why| self.refuse(&why))
+        let mut checked = || unsafe {
+            with_index!(cells.r#type, add::<_, T>(&mut self.0, cells, numbers_of(values, item)?))
+        };
+        checked().unwrap_or_else(|why| Err(self.refuse(&why)))
     }
 
     fn refuse(&mut self, why: &str) -> coscatter::Error {

@@ -79,8 +79,8 @@ pub unsafe extern "C" fn coscatter_chunk_add(
 ) -> Code {
     guard_in_callers_floats(|| {
         let out = given(out, "out")?;
-        // SAFETY: the arrays are valid during this call.
-        let added = unsafe { add((out.chunk, out.item), cells, values) };
+        // SAFETY: the arrays are valid during this call, and the values have the chunk's type.
+        let added = numbers_of(values, out.item).and_then(|values| unsafe { out.chunk.add(cells, values) });
         Ok(added.inspect_err(|why| _ = out.complaint.get_or_insert_with(|| why.clone()))?)
     })
 }
@@ -106,21 +106,15 @@ fn scatter<T: Element>(
         .map(|it| ResultHandle::new(it).of_items(item)))
 }
 
-/// # Safety
-/// The arrays are valid, and the chunk holds such `item`s.
-pub(crate) unsafe fn add(
-    (chunk, item): (&mut dyn AnyChunk, Item),
-    cells: Array,
-    values: Array,
-) -> Checked<()> {
+/// The plain numbers of `values` for a round of such `item`s.
+pub(crate) fn numbers_of(values: Array, item: Item) -> Checked<Array> {
     match values.flat()? {
-        // SAFETY: the caller's.
-        (given, values) if given == item => unsafe { chunk.add(cells, values) },
+        (given, values) if given == item => Ok(values),
         (given, _) => Err(format!("`values` are {given:?}, but the round's type is {item:?}")),
     }
 }
 
-pub(crate) trait AnyChunk {
+trait AnyChunk {
     /// # Safety
     /// The arrays are valid, and the values have the chunk's type.
     unsafe fn add(&mut self, cells: Array, values: Array) -> Checked<()>;
@@ -145,7 +139,7 @@ impl<T: Element> AnyChunk for Chunk<'_, i64, T> {
 
 /// # Safety
 /// The array holds `T`s, and outlives the result.
-unsafe fn slice<'a, T>(array: Array, name: &str) -> Checked<&'a [T]> {
+pub(crate) unsafe fn slice<'a, T>(array: Array, name: &str) -> Checked<&'a [T]> {
     // SAFETY: `args::items` checks its shape.
     args::items(array.data.cast::<T>(), array.count, name).map(|items| unsafe { items.as_ref() })
 }

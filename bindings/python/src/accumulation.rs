@@ -40,7 +40,7 @@ struct Typed<T: Value> {
 impl<T: Value> Open for Typed<T> {
     fn add(&mut self, cells: Argument, values: Argument) -> PyResult<PyResult<()>> {
         let writes = Writes::new(("accumulate", &self.layout, self.item), cells, values)?;
-        Ok(waiting::blocking(cells.py(), || self.writes.add_with(|chunk| writes.add_to(chunk))))
+        Ok(waiting::blocking(cells.py(), || writes.add_to(&mut self.writes)))
     }
 
     fn refuse(&mut self, why: &str) -> coscatter::Error {
@@ -85,7 +85,7 @@ impl Accumulation {
 
 #[pymethods]
 impl Accumulation {
-    /// Copies some writes, from arguments like those of `World.scatter`. Bad ones fail the round.
+    /// Adds some writes, from arguments like those of `World.scatter`, which are not needed afterwards. Bad ones fail the round.
     ///
     /// Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
     /// If the round has ended already, it raises what `finish` would.

@@ -10,7 +10,7 @@ use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value, extract};
 use crate::{convert, waiting};
-use coscatter::{Chunk, Item, Type, World, with_element};
+use coscatter::{Accumulation, Chunk, Item, Type, World, with_element};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
@@ -123,7 +123,16 @@ impl<T: Value> Writes<T> {
         Ok(Writes(cells, array.cast(T::TYPE)?.lend()?))
     }
 
-    pub fn add_to(&self, out: &mut Chunk<i64, T>) {
+    pub fn add_to(&self, writes: &mut Accumulation<T>) -> coscatter::Result<()> {
+        match &self.0 {
+            Indices::I32(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
+            Indices::U32(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
+            Indices::I64(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
+            Indices::U64(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
+        }
+    }
+
+    fn copy_to(&self, out: &mut Chunk<i64, T>) {
         match &self.0 {
             Indices::I32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
             Indices::U32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
@@ -147,7 +156,7 @@ fn make<T: Value>(
             made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
         Writes::new(("scatter_from", layout, item), &cells, &values)
     })?;
-    writes.add_to(out);
+    writes.copy_to(out);
     Python::attach(|_| drop(writes));
     Ok(())
 }

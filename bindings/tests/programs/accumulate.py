@@ -7,12 +7,12 @@ import coscatter
 from coscatter import Cancelled, Layout, RoundFailed, UsageError
 
 
-def the_bits_are_those_of_one_scatter(world, layout, count):
+def the_bits_are_those_of_one_scatter(world, layout, count, decades=60):
     random, count = np.random.default_rng(world.rank), [count, 0, count // 7][world.rank]
     cells = random.integers(-1, layout.shape, (count, len(layout.shape)))
     cells = cells if len(layout.shape) > 1 else cells[:, 0]
     # The later values are far larger than any that the plan has seen.
-    values = random.normal(size=(count, layout.components)) * np.logspace(0, 60, count)[:, None]
+    values = random.normal(size=(count, layout.components)) * np.logspace(0, decades, count)[:, None]
     due = world.scatter(layout, "sum", cells, values, outside="skip")
     with world.accumulate(layout, "sum", outside="skip", tag=9) as writes:
         for start in range(0, count, 100_001):
@@ -73,7 +73,8 @@ def a_mistake_on_one_rank_fails_everywhere(world, layout, count):
 
 
 with coscatter.join(budget="16MiB") as world:
-    the_bits_are_those_of_one_scatter(world, Layout.blocks(3_000_000, 3), 2_500_000)
+    the_bits_are_those_of_one_scatter(world, Layout.blocks(3_000_000, 3), 2_500_000, decades=1)
+    the_bits_are_those_of_one_scatter(world, Layout.blocks(60_000, 3), 1_500_000)
     the_bits_are_those_of_one_scatter(world, Layout.even_grid((90, 50), (3, 1), components=3), 300_000)
     the_bits_are_those_of_one_scatter(world, Layout.blocks(10, 3), 50)
     local_writes_may_be_followed_by_many_others(world)

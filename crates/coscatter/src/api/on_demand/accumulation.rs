@@ -3,14 +3,14 @@
 //! Invariant: while a rank accumulates it makes no other collective call, so the round has its place however late it begins.
 
 use super::chunk::Chunk;
-use crate::api::input::Index;
+use crate::api::input::{self, Index};
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::Accumulating;
-use coscatter_base::{BadInput, Fault, Layout, Op, Rank};
+use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::time::Instant;
@@ -58,19 +58,28 @@ impl World {
 }
 
 impl<T: Element> Accumulation<T> {
-    /// Copies some writes. Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
+    /// Adds some writes, whose arrays are not needed afterwards. Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
     ///
     /// # Errors
     /// Those of [`finish`](Self::finish), if the round has ended already. Any later call gives the same.
     pub fn add<I: Index>(&mut self, cells: &[I], values: &[T]) -> Result<()> {
-        self.add_with(|chunk| chunk.extend_any(cells, values))
+        self.enter()?;
+        if self.chunk.is_worth_lending(Writes {
+            cells: input::cells(cells),
+            values: T::values(values),
+            first_index: 0,
+        }) {
+            return input::lend(cells, values, 0, |arrays| {
+                self.chunk.lend(arrays);
+                self.check()
+            });
+        }
+        self.chunk.extend_any(cells, values);
+        self.check()
     }
 
-    #[doc(hidden)] // For the bindings, which add to it as a callback does.
-    pub fn add_with<R>(&mut self, add: impl FnOnce(&mut Chunk<i64, T>) -> R) -> Result<R> {
-        self.enter()?;
-        let added = add(&mut self.chunk);
-        if self.chunk.has_stopped { Err(self.failure()) } else { Ok(added) }
+    fn check(&mut self) -> Result<()> {
+        if self.chunk.has_stopped { Err(self.failure()) } else { Ok(()) }
     }
 
     /// Commits all that has been added. The deadline of the options counts anew in this and in each `add`.

@@ -12,7 +12,7 @@ use crate::api::world::World;
 use crate::error::Result;
 use crate::os::signals::Blocked;
 use crate::progress::requests::{RequestQueue, is_wanted};
-use coscatter_base::{BadInput, Cells, JobConfig, Layout, Next, Op, Rank};
+use coscatter_base::{BadInput, Cells, Input, JobConfig, Layout, Next, Op, Rank, Writes};
 use coscatter_core::node::{Call, Request, Ticket};
 use coscatter_data::combine::Element;
 use std::fmt;
@@ -234,8 +234,31 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
         }
     }
 
+    /// Whether so many values fill two buffers, and so take longer to copy than to wait for.
+    pub(super) fn is_worth_lending(&self, writes: Writes) -> bool {
+        let (_, layout, _, options) = &self.call;
+        writes.values.shape().1 >= 2 * self.most_writes * self.width.1
+            && writes.check_lengths(layout).is_ok()
+            && !options.skips_outside
+    }
+
+    /// Has the round read some arrays in place. If it stops meanwhile, the round may hold them until it has been waited for.
+    pub(super) fn lend(&mut self, arrays: Box<dyn Input>) {
+        let values = arrays.writes().values.shape().1;
+        let own = std::mem::replace(&mut self.buffer, Buffer { lent: Some(arrays), ..Buffer::default() });
+        self.requests.lend_core();
+        self.send(values, false);
+        self.buffer = own;
+        self.await_room();
+    }
+
     pub(super) fn hand_over(&mut self, is_last: bool) {
-        self.values_before += self.buffer.values.len();
+        self.send(self.buffer.values.len(), is_last);
+        self.empty();
+    }
+
+    fn send(&mut self, values: usize, is_last: bool) {
+        self.values_before += values;
         self.buffer.expected_values = match &self.ranges {
             Some(ranges) => ranges.expected_values(self.values_before),
             None if is_last => self.values_before,
@@ -254,7 +277,6 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
                 must_wake.then(|| self.requests.wake_engine());
             }
         }
-        self.empty();
     }
 
     fn empty(&mut self) {
@@ -276,7 +298,8 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             let _blocked = Blocked::new();
             // The buffer may have taken the last bytes.
             crate::os::spare::make_room();
-            let (queue, in_hand) = (Queue::new(!is_whole), std::mem::take(&mut self.buffer));
+            let (queue, in_hand) =
+                (Queue::new(!is_whole && self.buffer.lent.is_none()), std::mem::take(&mut self.buffer));
             requests.expect_scatter(job_config, layout, in_hand.expected_values);
             let (first_index, is_read_once) = (options.first_index, self.ranges.is_none() && !is_whole);
             let input = Box::new(Reader {

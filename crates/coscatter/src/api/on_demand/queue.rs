@@ -16,6 +16,8 @@ const MOST_QUEUED: usize = 2;
 pub(super) struct Buffer<I, T> {
     pub cells: Vec<I>,
     pub values: Vec<T>,
+    /// Arrays of the caller's, in place of those two. It waits until they have been read.
+    pub lent: Option<Box<dyn Input>>,
     /// The values of the whole reading, to judge by what has been made up to here.
     pub expected_values: usize,
     /// Whether it ends its reading.
@@ -24,14 +26,14 @@ pub(super) struct Buffer<I, T> {
 
 impl<I, T> Default for Buffer<I, T> {
     fn default() -> Self {
-        Buffer { cells: Vec::new(), values: Vec::new(), expected_values: 0, is_last: false }
+        Buffer { cells: Vec::new(), values: Vec::new(), lent: None, expected_values: 0, is_last: false }
     }
 }
 
 struct State<I, T> {
     full: VecDeque<Buffer<I, T>>,
     empty: Vec<Buffer<I, T>>,
-    /// Whether the engine wants chunks. After the last of a reading it does not, until it asks for another.
+    /// Whether the engine wants chunks. After the last of a reading, or a lent one, it does not until it asks for another.
     is_reading: bool,
     /// The engine found no chunk, and may be asleep.
     is_starved: bool,
@@ -69,9 +71,12 @@ impl<I, T> Queue<I, T> {
     pub fn put(&self, buffer: Buffer<I, T>) -> (Buffer<I, T>, bool) {
         let mut state = self.lock();
         debug_assert!(state.is_reading && state.full.len() < MOST_QUEUED);
-        state.is_reading = !buffer.is_last;
-        state.full.push_back(buffer);
-        (state.empty.pop().unwrap_or_default(), std::mem::take(&mut state.is_starved))
+        state.is_reading = !buffer.is_last && buffer.lent.is_none();
+        let empty = if buffer.lent.is_none() { state.empty.pop() } else { None };
+        if !state.is_closed {
+            state.full.push_back(buffer);
+        }
+        (empty.unwrap_or_default(), std::mem::take(&mut state.is_starved))
     }
 
     /// The reading can't go on. The engine hears so when it next asks for a chunk.
@@ -94,7 +99,10 @@ pub(super) struct Reader<I, T> {
 
 impl<I: Index, T: Element> Input for Reader<I, T> {
     fn writes(&self) -> Writes<'_> {
-        let Buffer { cells, values, .. } = &self.in_hand;
+        let Buffer { cells, values, lent, .. } = &self.in_hand;
+        if let Some(lent) = lent {
+            return Writes { first_index: self.first_index, ..lent.writes() };
+        }
         Writes { cells: I::as_cells(cells), values: T::values(values), first_index: self.first_index }
     }
 
@@ -117,11 +125,20 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
         if let Some(failure) = &state.failure {
             return failure.clone();
         }
+        // The chunk in hand must stay until another is given, so an empty one takes the place of a lent one.
+        if self.in_hand.lent.take().is_some() {
+            state.is_reading = true;
+            drop(state);
+            self.queue.state.notify_all();
+            return Ok(Next::Chunk);
+        }
         let is_asked_again = std::mem::take(&mut self.has_ended);
         let next = state.full.pop_front();
         (state.is_reading, state.is_starved) = (state.is_reading || is_asked_again, next.is_none());
         let answer = if next.is_some() { Next::Chunk } else { Next::NotYet };
-        state.empty.extend(next.map(|next| std::mem::replace(&mut self.in_hand, next)));
+        state.empty.extend(
+            next.map(|next| std::mem::replace(&mut self.in_hand, next)).filter(|it| it.values.capacity() > 0),
+        );
         drop(state);
         if is_asked_again || answer == Next::Chunk {
             self.queue.state.notify_all();
@@ -132,7 +149,9 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
 
 impl<I, T> Drop for Reader<I, T> {
     fn drop(&mut self) {
-        self.queue.lock().is_closed = true;
+        let mut state = self.queue.lock();
+        (state.is_closed, state.full) = (true, VecDeque::new());
+        drop(state);
         self.queue.state.notify_all();
     }
 }

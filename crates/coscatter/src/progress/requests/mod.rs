@@ -185,6 +185,15 @@ impl RequestQueue {
         }
     }
 
+    /// See [`Drive::lend_core`].
+    pub fn lend_core(&self) {
+        self.engine
+            .get()
+            .filter(|_| !self.is_forked())
+            .and_then(Weak::upgrade)
+            .inspect(|engine| engine.lend_core());
+    }
+
     fn lock(&self) -> Guard<'_, State> {
         self.state.lock()
     }
