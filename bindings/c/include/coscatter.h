@@ -417,7 +417,8 @@ coscatter_status coscatter_accumulate(const struct coscatter_world *world,
                                       const struct coscatter_options *options,
                                       struct coscatter_accumulation **writes);
 
-// Copies some writes, from arrays like those of coscatter_scatter. Once the budget is full it waits for the round, and so
+// Adds some writes, from arrays like those of coscatter_scatter, which are not needed afterwards.
+// Once the budget is full it waits for the round, and so
 // for the other ranks to add or to finish. Bad arguments fail the round. After an error, any later call gives the same.
 coscatter_status coscatter_accumulate_add(struct coscatter_accumulation *writes,
                                           struct coscatter_array cells,

@@ -95,7 +95,7 @@ impl Input for OnDemand {
     }
 
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
-        assert!(self.in_hand.is_some() || !self.is_read_once, "promise 31: the writes are asked for again");
+        assert!(self.in_hand.is_some() || !self.is_read_once, "promise 32: the writes are asked for again");
         let mut alarm = self.alarm.lock().expect("a job has one thread");
         if !std::mem::replace(&mut self.is_making, true) {
             let blocked = if self.rng.one_in(4) { std::mem::take(&mut self.blocked) } else { Duration::ZERO };
