@@ -33,7 +33,7 @@ Microseconds, the median of the slowest rank's, on 8 cores of a busy machine wit
 The bar for ghosts was 1.25. PETSc is not in place, so it also passes over the inside of each box, and that is why we are level. With two layers, by `perf`, half of our time goes into
 reading and writing the caller's cells, at 3 ns a value: most lie one to a cache line. From Fortran the first row took 1,756, and from Python 1,682.
 
-**Shared nodes miss their bar of 1.5, at 5.2 and 3.0.** A rank sends 2,977 values, which the halo packs and merges in some 15 µs (calculated). The rest is the round: the plain exchange is one hop, and a commit is
+**Shared nodes miss their bar of 1.5, at 5.2 and 3.0.** A rank sends 2,977 values, which the halo packs and merges in about 20 µs, by `perf`. The rest is the round, in which no function takes over 6 µs but those that poll: the plain exchange is one hop, and a commit is
 at least three. From Fortran they took 220 and from Python 318, where an `allreduce` stands in for the barrier and lets the ranks start further apart.
 
 ## Accumulations

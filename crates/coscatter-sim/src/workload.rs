@@ -154,6 +154,11 @@ impl Shape {
         Shape { counts, ..self.clone() }
     }
 
+    /// Whether its terms lie so far apart that the bound may have no room for all of a block's sums at once.
+    pub fn has_wide_sums(&self) -> bool {
+        self.spec.op == Op::Sum && self.spec.ty.is_float() && self.binades > 31
+    }
+
     /// One rank's writes.
     pub fn draw(&self, rank: Rank, rng: &mut Rng) -> Batch {
         let count = rng.u64(self.writes.start as u64..self.writes.end as u64) as usize;

@@ -468,6 +468,9 @@ impl Judge {
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
             Fault::Disk { rank, .. } => self.bad_disks.contains(rank),
+            Fault::OutOfMemory { .. } => {
+                self.scenario.read_once && Shape::of(&self.scenario, round).has_wide_sums()
+            }
             _ => false,
         }
     }
