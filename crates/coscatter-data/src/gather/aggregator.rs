@@ -165,20 +165,13 @@ impl Aggregator {
             self.held_bytes -= set.len();
             self.unite(&mut tools.sets, part, [set].into_iter())?;
         }
-        let (values, all, mut places) = (tools.answers.values(answer, slots)?, &*self.set, 0..slots);
+        let mut values = tools.answers.values(answer, slots)?;
+        let size = values.len() / slots.max(1);
         for Wish { source, number, set } in &wishes {
             let share = match &united {
                 Some(united) if united == set => &answer[..],
-                Some(_) => tools.answers.pick(
-                    &values,
-                    (tools.sets.decode(part, set)?, |slot| all.rank(slot as u16)),
-                    false,
-                ),
-                None => tools.answers.pick(
-                    &values,
-                    (tools.sets.decode(part, set)?, |_| places.next().unwrap_or(0)),
-                    false,
-                ),
+                Some(_) => tools.answers.pick((&values, Some(&self.set)), tools.sets.read(part, set)?, false),
+                None => tools.answers.of(&values.split_to((set.len() - 1) / 2 * size)),
             };
             Record::Answer(Ticket::Source(*number)).send(&mut tools.outbox, (*source, Kind::Answers), share);
             self.held_bytes -= size_of::<Wish>() + set.len();

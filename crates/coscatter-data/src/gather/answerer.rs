@@ -16,10 +16,8 @@ use crate::flow::outbox::{Kind, Outbox};
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
 use coscatter_os::Allowance;
-use coscatter_os::cpu::prefetch;
 use std::collections::{BTreeMap, VecDeque};
 
-const AHEAD_BYTES: usize = 2048;
 /// The answers that a gateway may await from its neighbours.
 const MOST_HANDED_ON_BYTES: usize = 256 << 10;
 
@@ -227,7 +225,7 @@ impl Answerer {
         {
             let ((is_for_neighbour, _, number), request) = first.remove_entry();
             if is_for_neighbour {
-                let slots = tools.sets.decode(request.part, &request.set)?.len();
+                let slots = tools.sets.read(request.part, &request.set)?.count();
                 let record = Record::Request(Ticket::Gateway(number), request.part, request.answerer);
                 record.send(&mut tools.outbox, (request.answerer, Kind::Requests), &request.set);
                 self.handed_on.insert(number, (request, slots * context.spec.ty.bytes()));
@@ -268,24 +266,17 @@ impl Answerer {
             }
             _ => &self.cache[self.numbers[&part]].table,
         };
-        let (slots, outbox) = (tools.sets.decode(part, &request.set)?, &mut tools.outbox);
+        let (slots, outbox) = (tools.sets.read(part, &request.set)?, &mut tools.outbox);
         let is_slow =
             (!context.is_near(from) || matches!(ticket, Ticket::Gateway(_))) && !outbox.link.is_fast;
-        // Many slots ascend, and need most lines of a block that is in no cache.
-        let (size, ahead) =
-            (context.spec.ty.bytes(), if wire::is_few(part, slots.len()) { 0 } else { AHEAD_BYTES });
-        let place = move |slot: u32| {
-            prefetch(table.as_ptr(), slot as usize * size + ahead);
-            slot as usize
-        };
-        let values = tools.answers.pick(table, (slots, place), is_slow);
+        let (values, count) = (tools.answers.pick((table, None), slots, is_slow), slots.count());
         match ticket {
-            Ticket::Intermediate(_) => outbox.stats.entries_forwarded += slots.len() as u64,
-            _ => outbox.stats.entries_merged += slots.len() as u64,
+            Ticket::Intermediate(_) => outbox.stats.entries_forwarded += count as u64,
+            _ => outbox.stats.entries_merged += count as u64,
         }
         self.held_bytes -= request.cost;
         request.reply(context, outbox, values);
-        Ok(slots.len())
+        Ok(count)
     }
 
     /// Each request that waits, for its turn or for an owner, holds credit.

@@ -3,14 +3,14 @@
 //! A set is a list or a bitmap, whichever is shorter. A list may have any order, and repeats. Values come without slots, in the order of their set. For a slow link
 //! both are coded as runs are. The first byte of a record's data names its form.
 
-use crate::combine::{Run, list_slots};
+use crate::combine::{Ranks, Run, list_slots};
 use crate::flow::context::Context;
 use crate::flow::inbox::Turn;
 use crate::flow::message::begin_record;
 use crate::flow::outbox::{Kind, Outbox};
 use bytes::Bytes;
 use coscatter_base::{Malformed, Rank, Type};
-use coscatter_os::cpu::at_full_speed;
+use coscatter_os::cpu::{at_full_speed, prefetch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,6 +19,7 @@ use std::ops::Range;
 const MOST_PART_SLOTS: usize = 32 << 10;
 /// Fewer slots or values are shorter as they are.
 const FEWEST_CODED: usize = 12;
+const AHEAD_BYTES: usize = 2048;
 
 const PLAIN: u8 = 0;
 const BITMAP: u8 = 1;
@@ -156,6 +157,53 @@ impl Pieces {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Slots<'a> {
+    Listed(&'a [u32]),
+    Marked(&'a [u64]),
+}
+
+impl Slots<'_> {
+    pub fn count(self) -> usize {
+        match self {
+            Slots::Listed(slots) => slots.len(),
+            Slots::Marked(bits) => count(bits),
+        }
+    }
+
+    /// Copies their `values` from a table, which has one for each slot of the set that they are `among`, or else for every slot.
+    #[inline(always)]
+    fn pick<const BYTES: usize>(self, (table, among): (&[u8], Option<&Ranks>), values: &mut [u8]) {
+        let (table, mut values) = (table.as_chunks::<BYTES>().0, values.as_chunks_mut().0);
+        let bits = match self {
+            Slots::Marked(bits) => bits,
+            Slots::Listed(slots) => {
+                for (value, &slot) in values.iter_mut().zip(slots) {
+                    *value = table[if let Some(all) = among { all.rank(slot as u16) } else { slot as usize }];
+                }
+                return;
+            }
+        };
+        for (nth, &(mut word)) in bits.iter().enumerate() {
+            let these = values.split_off_mut(..word.count_ones() as usize).unwrap_or_default();
+            if let Some(all) = among {
+                let (table, others) = (&table[all.rank(64 * nth as u16)..], all.bits[nth]);
+                for value in these {
+                    (*value, word) =
+                        (table[(others & (word - 1) & !word).count_ones() as usize], word & (word - 1));
+                }
+            } else {
+                // Most lines are needed, and a block is in no cache.
+                let table = &table[64 * nth..];
+                (0..BYTES).for_each(|line| prefetch::<u8>(table.as_ptr().cast(), AHEAD_BYTES + 64 * line));
+                for value in these {
+                    (*value, word) = (table[word.trailing_zeros() as usize], word & (word - 1));
+                }
+            }
+        }
+    }
+}
+
 /// Turns sets of slots into bytes and back.
 #[derive(Default)]
 pub(super) struct Sets {
@@ -222,8 +270,17 @@ impl Sets {
         is_few(part, self.bytes.len() / 2).then_some(&self.bytes)
     }
 
-    /// The slots of a set. Each lies before the end of `part`.
+    /// The slots of a set, as a list.
     pub fn decode(&mut self, part: Part, data: &[u8]) -> Result<&[u32], Malformed> {
+        if let Slots::Marked(_) = self.read(part, data)? {
+            list_slots(&self.bits, &mut self.run.slots);
+        }
+        Ok(&self.run.slots)
+    }
+
+    /// The slots of a set. Each lies before the end of `part`.
+    pub fn read(&mut self, part: Part, data: &[u8]) -> Result<Slots<'_>, Malformed> {
+        let (end, beyond) = (part.slots().end, Malformed("a slot lies beyond its part"));
         self.run.slots.clear();
         match data {
             _ if data.len() > 1 + 8 * part.words() => return Err(Malformed("a set is longer than its part")),
@@ -234,18 +291,17 @@ impl Sets {
             [BITMAP, words @ ..] => {
                 self.bits.clear();
                 self.bits.extend(words.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)));
-                list_slots(&self.bits, &mut self.run.slots)
+                let is_inside = self.bits.get(end / 64).is_none_or(|last| last >> (end % 64) == 0);
+                return is_inside.then_some(Slots::Marked(&self.bits)).ok_or(beyond);
             }
             [CODED, run @ ..] => self.run.decode(Type::U64, run)?,
             _ => return Err(Malformed("a set of no known form")),
         }
-        let (slots, end) = (&self.run.slots, part.slots().end as u32);
-        let unsure = if data[0] == BITMAP { &slots[slots.len().saturating_sub(1)..] } else { slots };
         let is_beyond = at_full_speed(
             #[inline(always)]
-            || unsure.iter().fold(false, |any, &slot| any | (slot >= end)),
+            || self.run.slots.iter().fold(false, |any, &slot| any | (slot >= end as u32)),
         );
-        if is_beyond { Err(Malformed("a slot lies beyond its part")) } else { Ok(slots) }
+        if is_beyond { Err(beyond) } else { Ok(Slots::Listed(&self.run.slots)) }
     }
 
     /// Adds a set to the bitmap of its part.
@@ -274,40 +330,24 @@ impl Answers {
         Answers { ty, run: Run::default(), plain: Vec::new(), coded: Vec::new() }
     }
 
-    /// The values of `slots`, whose `place`s lie in the table.
-    pub fn pick(
-        &mut self,
-        table: &[u8],
-        (slots, place): (&[u32], impl FnMut(u32) -> usize),
-        is_for_slow_link: bool,
-    ) -> &[u8] {
-        fn pick<const BYTES: usize>(
-            table: &[u8],
-            slots: &[u32],
-            mut place: impl FnMut(u32) -> usize,
-            values: &mut [u8],
-        ) {
-            let (table, values) = (table.as_chunks::<BYTES>().0, values.as_chunks_mut().0);
-            at_full_speed(
-                #[inline(always)]
-                move || {
-                    for (value, &slot) in values.iter_mut().zip(slots) {
-                        *value = table[place(slot)];
-                    }
-                },
-            );
-        }
-        let (size, length) = (self.ty.bytes(), 1 + slots.len() * self.ty.bytes());
+    /// The values of `slots`, which all lie in the table. See [`Slots::pick`].
+    pub fn pick(&mut self, table: (&[u8], Option<&Ranks>), slots: Slots, is_for_slow_link: bool) -> &[u8] {
+        let (size, count) = (self.ty.bytes(), slots.count());
+        let length = 1 + count * size;
         self.plain.resize(self.plain.len().max(length), 0);
         self.plain[0] = PLAIN;
-        (if size == 8 { pick::<8> } else { pick::<4> })(table, slots, place, &mut self.plain[1..]);
+        let values = &mut self.plain[1..];
+        at_full_speed(
+            #[inline(always)]
+            move || if size == 8 { slots.pick::<8>(table, values) } else { slots.pick::<4>(table, values) },
+        );
         let plain = &self.plain[..length];
         // A short float has too few spare bits.
-        if !is_for_slow_link || slots.len() < FEWEST_CODED || self.ty == Type::F32 {
+        if !is_for_slow_link || count < FEWEST_CODED || self.ty == Type::F32 {
             return plain;
         }
         self.run.clear();
-        self.run.slots.extend(0..slots.len() as u32);
+        self.run.slots.extend(0..count as u32);
         match size {
             8 => self.run.words.extend(plain[1..].as_chunks().0.iter().map(|&it| u64::from_ne_bytes(it))),
             _ => self
@@ -319,6 +359,14 @@ impl Answers {
         self.coded.push(CODED);
         self.run.encode(self.ty, &mut self.coded);
         if self.coded.len() < length { &self.coded } else { plain }
+    }
+
+    /// An answer of these values.
+    pub fn of(&mut self, values: &[u8]) -> &[u8] {
+        self.coded.clear();
+        self.coded.push(PLAIN);
+        self.coded.extend_from_slice(values);
+        &self.coded
     }
 
     /// The values of an answer, which must be `count`.
