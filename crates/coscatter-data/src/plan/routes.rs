@@ -109,22 +109,28 @@ impl Routes {
         self.tiling.sweep_values() + self.most_moved_slots
     }
 
-    /// The bucket that holds `position`, if the layout has a value there.
-    pub fn bucket(&self, position: u64) -> Option<Bucket> {
-        let ((owner, offset), slots) = (self.tiling.place(position), self.tiling.slots() as u64);
+    /// The one of [`ranges_of`](Self::ranges_of) that holds `offset`, if the block has a value there.
+    #[inline]
+    pub fn range(&self, owner: Rank, offset: u64) -> Option<(Range<u64>, Rank)> {
         let values = Some(self.tiling.layout().values_of(owner)).filter(|&values| offset < values)?;
-        if position >= Tiling::THIN {
-            return Some(Bucket { position, width: 0, owner, offset, merger: owner });
-        }
         let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offset));
         let of_owner = |at: usize| self.moves.get(at).filter(|it| it.owner == owner);
-        let (offsets, merger) = match of_owner(at) {
+        Some(match of_owner(at) {
             Some(moved) if moved.offsets.contains(&offset) => (moved.offsets.clone(), moved.merger),
             next => {
                 let start = of_owner(at.wrapping_sub(1)).map_or(0, |before| before.offsets.end);
                 (start..next.map_or(values, |next| next.offsets.start), owner)
             }
-        };
+        })
+    }
+
+    /// The bucket that holds `position`, if the layout has a value there.
+    pub fn bucket(&self, position: u64) -> Option<Bucket> {
+        let ((owner, offset), slots) = (self.tiling.place(position), self.tiling.slots() as u64);
+        let (offsets, merger) = self.range(owner, offset)?;
+        if position >= Tiling::THIN {
+            return Some(Bucket { position, width: 0, owner, offset, merger });
+        }
         let tile_start = offset & !(slots - 1);
         let (start, end) = (offsets.start.max(tile_start), offsets.end.min(tile_start + slots));
         let position = position - (offset - start);
@@ -156,12 +162,6 @@ impl Routes {
     /// Whether others merge any of `owner`'s block.
     pub fn relieves(&self, owner: Rank) -> bool {
         self.moves_from(owner).next().is_some()
-    }
-
-    /// Whether they merge any of these offsets of it.
-    pub fn moves_any(&self, owner: Rank, offsets: Range<u64>) -> bool {
-        let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offsets.start));
-        self.moves.get(at).is_some_and(|it| it.owner == owner && it.offsets.start < offsets.end)
     }
 
     fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {

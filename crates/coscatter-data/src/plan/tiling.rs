@@ -38,9 +38,9 @@ pub struct Tiling {
 }
 
 impl Tiling {
-    /// With the position of a block's first tile in a sweep, this names that block's *thin* bucket: the writes to its nearly empty tiles there.
+    /// With the position at which one merger's range begins in a sweep, this names its *thin* bucket: the writes to its nearly empty tiles there.
     ///
-    /// Each takes two entries, for its word and for its offset in the block. They go to the owner as they are.
+    /// Each takes two entries, for its word and for its offset in the block. They go to the merger as they are.
     pub const THIN: u64 = 1 << 63;
 
     /// Tiles of `2^shift` values, unless the layout has more positions than 63 bits can count.

@@ -35,6 +35,8 @@ const FIRST_LISTED_ENTRIES: usize = 64;
 /// So many values of thin tiles make one piece. They are given by their places if those take under a bit for each value between.
 const THIN_PIECE_VALUES: usize = 4 << 10;
 const VALUES_A_PLACE: u64 = 128;
+/// Only the counts of other ranks' blocks matter, and their thin writes all come in thin buckets.
+const COUNTED_A_THIN_WRITE: u64 = 2;
 
 /// A record from another host, which waits to be added.
 struct Delivery {
@@ -99,7 +101,7 @@ pub(super) struct Merger {
     fits_plan: bool,
     /// The tables of the merger whose routes the plan has replaced.
     void: Vec<Accumulator>,
-    /// By position.
+    /// By [`thin::key`].
     open: BTreeMap<u64, Open>,
     thin: Thin,
     entries: Vec<Entry>,
@@ -182,6 +184,10 @@ fn queue_of(context: &Context, header: &Header) -> (bool, u32) {
     (is_urgent, context.routes.tiling.sweep(header.position))
 }
 
+fn key_of(context: &Context, bucket: Bucket) -> u64 {
+    thin::key(&context.routes.tiling, bucket.owner, bucket.offset)
+}
+
 impl Merger {
     /// The bucket at `position` and its sweep, if it is still to be merged here.
     fn bucket(&self, context: &Context, position: u64) -> Result<(Bucket, u32), Malformed> {
@@ -250,7 +256,9 @@ impl Merger {
             counted: 0,
             compact_at: usize::MAX,
         };
-        self.open.insert(position, open).map_or(Ok(()), |_| Err(Malformed("a tile has two tables")))
+        self.open
+            .insert(key_of(context, bucket), open)
+            .map_or(Ok(()), |_| Err(Malformed("a tile has two tables")))
     }
 
     /// Takes the place of one that began before a plan that moves something.
@@ -388,10 +396,12 @@ impl Merger {
         let end = match (bucket.is_thin(), entries) {
             (true, Entries::Raw(entries)) => {
                 writes.extend(entries.as_chunks().0.iter().map(|&[entry, at]| (at.word, entry.word)));
-                tiling.layout().values_of(bucket.owner).min(u64::from(sweep + 1) * tiling.sweep_values())
+                let (offsets, _) =
+                    context.routes.range(bucket.owner, bucket.offset).expect("it is a bucket's");
+                offsets.end.min(u64::from(sweep + 1) * tiling.sweep_values())
             }
             (true, Entries::Run(_)) => return Err(Malformed("a run for a thin bucket").into()),
-            (false, _) if is_few && !self.open.contains_key(&bucket.position) => {
+            (false, _) if is_few && !self.open.contains_key(&key_of(context, bucket)) => {
                 self.entries.clear();
                 entries.append_to(&mut self.entries);
                 writes.extend(
@@ -406,11 +416,16 @@ impl Merger {
         };
         // Shared memory is never trusted with an index.
         writes.truncate(writes.len() / operand * operand);
+        let to_key = key_of(context, bucket) - bucket.offset;
         for whole in writes.chunks_exact_mut(operand) {
             let first = whole[0].0.clamp(bucket.offset, end - 1) & !(operand as u64 - 1);
-            whole.iter_mut().zip(first..).for_each(|(write, offset)| write.0 = offset);
+            whole.iter_mut().zip(first + to_key..).for_each(|(write, key)| write.0 = key);
         }
-        let crowded = self.thin.add(context, sweep, &writes);
+        let crowded = self.thin.add(
+            context,
+            if bucket.owner == context.me() { tiling.sweep_values() } else { end - bucket.offset },
+            &writes,
+        );
         self.open_tiles(context, tools, &crowded)?;
         writes.clear();
         self.writes = writes;
@@ -424,14 +439,20 @@ impl Merger {
         tools: &mut Tools,
         mut writes: &[Write],
     ) -> Result<(), ExchangeError> {
-        while let Some(&(offset, _)) = writes.first() {
-            let bucket = context.routes.bucket(context.routes.tiling.position(context.me(), offset));
+        while let Some(&(key, _)) = writes.first() {
+            let (owner, offset) = thin::place(&context.routes.tiling, key);
+            let bucket = context.routes.bucket(context.routes.tiling.position(owner, offset));
             let bucket = bucket.expect("thin writes lie in the block");
-            let inside =
-                writes.iter().take_while(|it| it.0.wrapping_sub(bucket.offset) < bucket.width as u64);
-            let entries =
-                Vec::from_iter(inside.map(|&(at, word)| Entry { slot: (at - bucket.offset) as u16, word }));
-            self.add_to_open(context, tools, (bucket, 0), Entries::Raw(&entries))?;
+            let slots =
+                writes.iter().map(|&(at, word)| (at.wrapping_sub(key - (offset - bucket.offset)), word));
+            let inside = slots.take_while(|&(slot, _)| slot < bucket.width as u64);
+            let entries = Vec::from_iter(inside.map(|(slot, word)| Entry { slot: slot as u16, word }));
+            self.add_to_open(
+                context,
+                tools,
+                (bucket, COUNTED_A_THIN_WRITE * entries.len() as u64),
+                Entries::Raw(&entries),
+            )?;
             writes = &writes[entries.len()..];
         }
         Ok(())
@@ -444,7 +465,7 @@ impl Merger {
         (bucket, counted): (Bucket, u64),
         entries: Entries,
     ) -> Result<usize, ExchangeError> {
-        let open = self.open.entry(bucket.position).or_insert(Open {
+        let open = self.open.entry(key_of(context, bucket)).or_insert(Open {
             bucket,
             listed: Vec::new(),
             table: None,
@@ -473,25 +494,26 @@ impl Merger {
         Ok(effort)
     }
 
-    /// Finishes some thin tiles from `offset` on and before `end`, in one table with a slot for each cell written.
+    /// Finishes some thin tiles from key `first` on and before `end`, in one table with a slot for each cell written.
     fn finish_thin(
         &mut self,
         context: &Context,
         tools: &mut Tools,
-        offset: u64,
+        first: u64,
         end: u64,
     ) -> Result<usize, ExchangeError> {
-        let (owner, slots) = (context.me(), context.routes.tiling.slots());
-        let writes =
-            self.thin.take(end.min(tools.owner.end_of_range(owner, offset)), slots.min(THIN_PIECE_VALUES));
+        let ((owner, offset), slots) =
+            (thin::place(&context.routes.tiling, first), context.routes.tiling.slots());
+        let (offsets, _) = context.routes.range(owner, offset).expect("thin writes lie in the block");
+        let writes = self.thin.take(end.min(first + (offsets.end - offset)), slots.min(THIN_PIECE_VALUES));
         let (operand, mut places) =
             (context.spec.op.operand_entries() as u64, vec![0; writes.len().min(slots)]);
-        let (mut last, mut first_slot) = (offset, 0);
+        let (mut last, mut first_slot) = (first, 0);
         self.entries.clear();
         self.entries.extend(writes.iter().map(|&(at, word)| {
             let start = at & !(operand - 1);
             first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
-            places[(first_slot + at - start) as usize] = at - offset;
+            places[(first_slot + at - start) as usize] = at - first;
             Entry { slot: (first_slot + at - start) as u16, word }
         }));
         places.truncate((first_slot + operand) as usize);
@@ -499,12 +521,15 @@ impl Merger {
         table.add(&self.entries)?;
         table.finish(&mut self.run);
         tools.accumulators.put(context, table, Use::Merging, false);
-        let width = last + operand - offset;
+        let width = last + operand - first;
         match places.len() as u64 <= 8 + width / VALUES_A_PLACE {
             true => self.run.places = places,
             false => self.run.slots.iter_mut().zip(places).for_each(|(slot, place)| *slot = place as u32),
         }
-        let piece = (Receipt { owner, counted: 0 }, Piece { offset, width });
+        let piece = (
+            Receipt { owner, counted: COUNTED_A_THIN_WRITE * self.entries.len() as u64 },
+            Piece { offset, width },
+        );
         tools.owner.deliver_run(context, tools.outbox, piece, &self.run)?;
         Ok(16 * self.entries.len())
     }
@@ -513,19 +538,15 @@ impl Merger {
     fn finish(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
         self.has_finished_any = true;
         let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
-        let next = self.open.values().next().map(|open| open.bucket).filter(|next| next.position < end);
-        let end = u64::from(self.oldest + 1) * context.routes.tiling.sweep_values();
-        // Another block's bucket needs no turn among this one's.
-        match (
-            self.thin.first(context, end).first().filter(|_| next.is_none_or(|it| it.owner == context.me())),
-            next,
-        ) {
-            (Some(&(offset, _)), None) => return self.finish_thin(context, tools, offset, end),
-            (Some(&(offset, _)), Some(next)) if offset < next.offset => {
-                return self.finish_thin(context, tools, offset, next.offset);
+        let next =
+            self.open.iter().next().map(|(&key, open)| (key, open.bucket.width)).filter(|it| it.0 < end);
+        match (self.thin.first(context, end).first(), next) {
+            (Some(&(first, _)), None) => return self.finish_thin(context, tools, first, end),
+            (Some(&(first, _)), Some((key, _))) if first < key => {
+                return self.finish_thin(context, tools, first, key);
             }
-            (Some(_), Some(next)) => {
-                let writes = self.thin.take(next.offset + next.width as u64, usize::MAX).to_vec();
+            (Some(_), Some((key, width))) => {
+                let writes = self.thin.take(key + width as u64, usize::MAX).to_vec();
                 self.open_tiles(context, tools, &writes)?;
             }
             (None, _) => {}

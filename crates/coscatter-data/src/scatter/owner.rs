@@ -101,11 +101,6 @@ impl Owner {
         self.ranges.partition_point(|range| (range.owner, range.rest.end) <= (owner, offset))
     }
 
-    /// Where the range ends that holds `offset` of `owner`'s block.
-    pub fn end_of_range(&self, owner: Rank, offset: u64) -> u64 {
-        self.ranges[self.range_at(owner, offset)].rest.end
-    }
-
     /// Rounds and empties the table of a bucket, which has had so many entries. `run` is scratch.
     pub fn deliver(
         &mut self,

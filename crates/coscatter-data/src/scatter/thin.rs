@@ -1,13 +1,14 @@
-//! A merger's entries for nearly empty tiles of its own block, which share lists in place of having a list and a table each.
+//! A merger's entries for nearly empty tiles, which share lists in place of having a list and a table each.
 //!
 //! The lists are the leaves of a B+ tree that are sorted only when they split, and when they are finished. So a thin write
 //! costs an append and its part of a few short sorts, and no sort holds up the rank.
 //!
-//! Invariant: a leaf has whole tiles of one sweep. After a split, none of those is crowded.
+//! Invariant: a leaf has whole tiles of one block and sweep. After a split, none of those is crowded.
 
 use crate::combine::{BucketSort, Write};
 use crate::flow::context::Context;
 use crate::plan::Tiling;
+use coscatter_base::Rank;
 use std::collections::BTreeMap;
 
 /// Sorting so many entries takes about as long as opening and finishing a bucket.
@@ -44,7 +45,7 @@ impl Leaf {
 
 #[derive(Default)]
 pub(super) struct Thin {
-    /// By the first offset that each may hold.
+    /// By the first [`key`] that each may hold.
     leaves: BTreeMap<u64, Leaf>,
     /// The leaf that is being finished, in order, and how much of it has been taken.
     sorted: Vec<Write>,
@@ -59,30 +60,44 @@ pub(super) fn crowd(tiling: &Tiling) -> usize {
     CROWDED_ENTRIES.min(tiling.slots() / SLOTS_A_THIN_ENTRY)
 }
 
+/// The order in which a merger finishes values: by sweep, by owner, and then by offset.
+pub(super) fn key(tiling: &Tiling, owner: Rank, offset: u64) -> u64 {
+    let (values, ranks) = (tiling.sweep_values(), tiling.layout().ranks() as u64);
+    (offset / values * ranks + u64::from(owner.0)) * values + offset % values
+}
+
+/// The inverse of that.
+pub(super) fn place(tiling: &Tiling, key: u64) -> (Rank, u64) {
+    let (values, ranks) = (tiling.sweep_values(), tiling.layout().ranks() as u64);
+    (Rank((key / values % ranks) as u32), key / values / ranks * values + key % values)
+}
+
 impl Thin {
-    /// Adds whole operands, by their offsets in one sweep. Gives back the writes of tiles that turn out crowded, tile by tile.
-    pub fn add(&mut self, context: &Context, sweep: u32, mut writes: &[Write]) -> Vec<Write> {
+    /// Adds whole operands of a range of so many `values`, by their keys. Gives back the writes of tiles that turn out crowded, tile by tile.
+    pub fn add(&mut self, context: &Context, values: u64, mut writes: &[Write]) -> Vec<Write> {
         let (tiling, mut crowded) = (&context.routes.tiling, Vec::new());
         // Until a leaf splits, nobody knows whether it holds only repeats.
-        let room =
-            context.real_room_bytes().min(tiling.sweep_values() as usize * tiling.sweeps() as usize / 4);
-        let most =
-            (room / tiling.sweeps() as usize / size_of::<Write>()).clamp(4 * crowd(tiling), MOST_LEAF_WRITES);
-        self.leaves.entry(u64::from(sweep) * tiling.sweep_values()).or_default();
-        while let Some(&(offset, _)) = writes.first() {
-            let end = self.leaves.range(offset + 1..).next().map_or(u64::MAX, |(&next, _)| next);
-            let (&start, leaf) = self.leaves.range_mut(..=offset).next_back().expect("its sweep has one");
+        let sweep_bytes =
+            (context.real_room_bytes() as u64 / u64::from(tiling.sweeps())).min(tiling.sweep_values() / 4);
+        let bytes = sweep_bytes / (tiling.sweep_values() / values);
+        let most = (bytes as usize / size_of::<Write>()).clamp(16 * crowd(tiling), MOST_LEAF_WRITES);
+        if let Some(&(key, _)) = writes.first() {
+            self.leaves.entry(key - key % tiling.sweep_values()).or_default();
+        }
+        while let Some(&(key, _)) = writes.first() {
+            let end = self.leaves.range(key + 1..).next().map_or(u64::MAX, |(&next, _)| next);
+            let (&start, leaf) = self.leaves.range_mut(..=key).next_back().expect("its sweep has one");
             let count = writes.iter().take_while(|it| (start..end).contains(&it.0)).count();
             leaf.extend(&writes[..count]);
             (writes, self.writes) = (&writes[count..], self.writes + count);
             if leaf.len >= most {
-                let (shift, mut upper) = (tiling.shift(), Leaf::default());
+                let (shift, half, mut upper) = (tiling.shift(), leaf.len / 2, Leaf::default());
                 for tile in self
                     .sort
                     .sort(leaf.take(&mut self.joined), shift)
                     .chunk_by(|a, b| a.0 >> shift == b.0 >> shift)
                 {
-                    match (tile.len() < crowd(tiling), leaf.len < most / 2) {
+                    match (tile.len() < crowd(tiling), leaf.len < half) {
                         (true, true) => leaf.extend(tile),
                         (true, false) => upper.extend(tile),
                         (false, _) => crowded.extend_from_slice(tile),
@@ -110,11 +125,11 @@ impl Thin {
         &self.sorted[self.taken..]
     }
 
-    /// Takes those of the [`first`](Self::first) writes that lie before offset `end`, for at most `most` values. That is an even number.
+    /// Takes those of the [`first`](Self::first) writes that lie before key `end`, for at most `most` values. That is an even number.
     pub fn take(&mut self, end: u64, most: usize) -> &[Write] {
         let rest = &self.sorted[self.taken..];
         let end = rest.get(most).map_or(end, |next| end.min(next.0.max(rest[0].0 + 2) & !1));
-        let count = rest.partition_point(|&(offset, _)| offset < end);
+        let count = rest.partition_point(|&(key, _)| key < end);
         self.taken += count;
         &rest[..count]
     }

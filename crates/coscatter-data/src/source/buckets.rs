@@ -8,7 +8,7 @@ use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
-use crate::plan::Bucket;
+use crate::plan::{Bucket, Tiling};
 use coscatter_base::Rank;
 use std::collections::BTreeMap;
 
@@ -163,32 +163,26 @@ impl Cutter {
     }
 }
 
-/// Appends a thin bucket's span with its merger. Its writes to ranges that the plan has moved go to their buckets instead.
-pub(super) fn cut_thin(context: &Context, pool: &mut Pool, span: Span, out: &mut Vec<(Span, Rank)>) {
-    let (routes, (owner, first)) = (&context.routes, context.routes.tiling.place(span.position));
-    if !routes.moves_any(owner, first..first + routes.tiling.sweep_values()) {
-        return out.push((span, owner));
+/// Cuts a block's thin span where the plan cuts the block, and appends the parts with their mergers.
+pub(super) fn cut_thin(context: &Context, pool: &mut Pool, mut span: Span, out: &mut Vec<(Span, Rank)>) {
+    let (tiling, (owner, first)) = (&context.routes.tiling, context.routes.tiling.place(span.position));
+    let last = tiling.layout().values_of(owner).min(first + tiling.sweep_values()) - 1;
+    // Shared memory is never trusted with an index, not even our own.
+    let range =
+        |offset: u64| context.routes.range(owner, offset.clamp(first, last)).expect("it is in the block");
+    if range(first).0.end > last {
+        return out.push((span, range(first).1));
     }
-    let last = routes.tiling.layout().values_of(owner).min(first + routes.tiling.sweep_values()) - 1;
     let mut parts = BTreeMap::<_, Vec<Entry>>::new();
     for operand in pool.entries(span.extent).chunks_exact(2 * context.spec.op.operand_entries()) {
-        // Shared memory is never trusted with an index, not even our own.
-        let offset = { operand[1].word }.clamp(first, last);
-        match routes.bucket(routes.tiling.position(owner, offset)).filter(|bucket| bucket.merger != owner) {
-            Some(bucket) => {
-                let values = operand.iter().step_by(2).zip(offset - bucket.offset..);
-                let entries = values.map(|(entry, slot)| Entry { slot: slot as u16, ..*entry });
-                parts.entry((bucket.position, bucket.merger)).or_default().extend(entries)
-            }
-            None => parts.entry((span.position, owner)).or_default().extend(operand),
-        }
+        let (offsets, merger) = range(operand[1].word);
+        parts.entry((offsets.start.max(first), merger)).or_default().extend(operand);
     }
-    let (mut rewriter, mut spans) = (Rewriter::new(std::slice::from_ref(&span)), Vec::new());
-    for ((position, merger), entries) in parts {
-        rewriter.write(pool, position, &entries, &mut spans);
-        out.extend(spans.drain(..).map(|span| (span, merger)));
+    for ((start, merger), entries) in parts {
+        let extent = span.extent.split_off(entries.len() as u32);
+        pool.entries(extent).copy_from_slice(&entries);
+        out.push((Span { position: Tiling::THIN | tiling.position(owner, start), extent }, merger));
     }
-    rewriter.release(pool);
 }
 
 /// Writes over the entries of some spans, from the front.
