@@ -7,6 +7,7 @@ A tile whose list of slots is shorter than its bitmap is not made distinct at al
 |---|---|
 | **ranks in place of tables** | listing, picking and spreading fell from 5.9 ns an index to 3.3 |
 | **a copy of the answer before it is read** | 2.9 ns to 2.0 in the loop that reads it. A burst of prefetches gained nothing |
+| **picking from the bitmap, with no list** | 3.7 ns to 3.2 |
 | **short lists as they lie** | 793 ns to 497 at 20 indices a tile, and 77 to 68 at 650 |
 | **gateways** | from 33 hosts on, fewer connections: one for each pair of hosts of two ranks. Counted, not timed |
 | no sets on any fast link | not built. At `8x4 calm` twice the bytes would cross TCP, and an owner would read its block four times as often: about what the sets now cost (calculated) |
@@ -14,7 +15,7 @@ A tile whose list of slots is shorter than its bitmap is not made distinct at al
 | the aggregator writes into its neighbours' pages | not built. It would save about 6 ns, but a paused rank could wake and spoil a later round |
 | a window of 30K to 100K slots, to stay in the cache | 10 to 30% slower than 400K with 32 ranks, and no quicker with 8 |
 
-All times are from a busy Zen 5 with AVX2, on which equal runs differed by a third, through C, and bare.
+Unless it says otherwise, times are from a busy Zen 5 with AVX2, on which equal runs differed by a third, through C, and bare.
 
 ## Where the time goes
 
@@ -35,6 +36,27 @@ It often did not: a gather sends under 5 bytes an index, which looked like a slo
 
 No stage has over a sixth, and those of the source run at about the 0.1 ns a byte that memory gave a core here. The roofline is about 7 ns: 8 bytes of index, 8 of output,
 a 2-byte slot and a value each written and read once, the owner's reading, and TCP. Only the two walks and the shared pages together would come near it.
+
+## Against MPI
+
+Times as fast as mpi-direct. The aim was 1.3 for calm, and 2 for storm and zipf, at `8x4`. **It is missed there.**
+
+| | calm | storm | zipf | halo |
+|---|--:|--:|--:|--:|
+| busy Zen 5, `4x2 0 W 5e6 8e6 5`, one race each: the release | 0.88 | 1.15 | 1.82 | 1.05 |
+| the same races: now, with the cheaper passes and thin LTO | 1.52 | 2.07 | 3.31 | 1.50 |
+| quiet Zen 3, `8x4 0 W 5e6 3.2e7 3`, before those passes and the picking from bitmaps, with the link held to be fast | 0.84, 0.91 | 1.64 | | |
+
+For zipf mpi-combine was the better rival before, and it did not run. One rank's stages on the Zen 3, in ms for 5e6 indices. The host was disturbed, the more so with 32 ranks:
+
+| ranks | pass | ask | answer | messages, with the aggregator's picking | values over entries | fill | whole round |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 8 | 39 | 14 | 25 | 25 | 28 | 26 | 240 |
+| 32 | 50 | 22 | 31 | 38 | 36 | 43 | 540 |
+
+So each stage takes about three times as long there, and MPI's loops under twice. Those stages alone are 44 ns an index, where the aim allows 54 in all.
+Windows from 130K slots to all, quanta of 16K, a shorter backlog, and copies without `rep movsb` all stayed within the noise of that run.
+A second partition into tiles of 16K places, in place of the runs, doubled that stage. In a small C program, filling a buffer and streaming it to the output gained nothing.
 
 ## Gateways
 

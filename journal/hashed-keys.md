@@ -1,14 +1,14 @@
 # Hashed keys travel in thin buckets
 
 **Decision.** A source's writes to the nearly empty tiles of one block and sweep form one *thin bucket*. Each takes two entries there, for its word and its offset,
-and they go to the owner as they are. The merger sorts them in linear time, and the block keeps them in lists of 64-bit places.
+and they go to the merger as they are. The merger sorts them in linear time, and the block keeps them in lists of 64-bit places.
 
 | question | options | chosen, and why |
 |---|---|---|
 | what travels | a span and a record for each tile, as before; an exchange of its own; **a bucket whose position has its highest bit set** | lending, credit, gateways, relays and the tally serve it unchanged |
 | a write's size | gaps in a code, about 13 bytes; **two entries, 20 bytes** | a coarse partition has that form already, so it is rewritten in its own pages. A record of one entry took about 23 |
 | hot keys among them | sort at the source; **count tiles by a hash** | a tile with 32 writes, or 6 on a slow link, goes the usual way, and is combined |
-| ranges that the plan moves | thin buckets at intermediates; **their writes go to the usual buckets** | only an owner needs lists. Such writes cost what they did |
+| ranges that the plan moves | their writes go to the usual buckets; **a thin bucket for each range** | the first was built first, and left skewed keys as slow as ever |
 | the merger's sort | leaves of 512, by comparing; **leaves of up to 32K, by buckets** | the refiner needs the same sort, so it is written once |
 | in the block | a node of a tree for each key; **256 places to a span** | 18 bytes a key |
 
@@ -30,12 +30,13 @@ Four ranks on two hosts, 2e6 random keys each, bare, through C, with AVX2, on a 
 
 Each is one run, and equal first rounds differed by half. With 1e6 writes a rank:
 
-| | before | after |
-|---|--:|--:|
-| random keys, stored | 4,889 | 178 |
-| 3e11 cells on 8 ranks, one write in five tiles | 1,320 | 177 |
-| the same with a storm, whose shore the plan moves | 1,305 | 474 |
-| zipf over 1e15 cells: nearly all in one block, which is moved | 2,776 | 2,809 |
+| | before | thin buckets at owners | at intermediates too |
+|---|--:|--:|--:|
+| random keys, stored | 4,889 | 178 | |
+| 3e11 cells on 8 ranks, one write in five tiles | 1,320 | 177 | |
+| the same with a storm, whose shore the plan moves | 1,305 | 474 | 311 |
+| zipf over 1e15 cells: nearly all in one block, which is moved | 2,776 | 2,809 | 346 |
+| zipf over 1e9 keys, then hashed | | 390 | 192 |
 
 ## What is left
 
@@ -46,7 +47,8 @@ The aim is five times NumPy's `unique`, which takes about 20 ns a key here. Of 1
 | 33 | 12 | 10 | 8 | 6 | 5 | 9 | 23 |
 
 A first round must touch 20 bytes of pool and 18 of block for each key, where NumPy touches about 30 in huge pages.
-Gathers, patterns and moved ranges still pay for each tile. So does a block that is written again from memory, after its file was lost.
+Through Python, a job's first round of 2e6 keys took 0.17 to 0.29 s in five runs, and `unique` 0.03 to 0.14 s. Three met the aim, each because NumPy was slow; the others were near six times.
+Gathers and patterns still pay for each tile. So does a block that is written again from memory, after its file was lost.
 
 ## Wrong guesses
 
@@ -54,3 +56,4 @@ Gathers, patterns and moved ranges still pay for each tile. So does a block that
   and the rest was lost. The conservation check can't see that, since it begins after the source. Eight tests did.
 - **That any sparse write should be thin.** A small round among many ranks has under one write for each owner, which would then take 20 bytes and still a record.
   So a partition needs two writes and eight tiles for each rank. Reasoned, not raced.
+- **That every reader of pieces was known.** One for resized jobs was written at the same time. It took a run's slots for its places, and put values into the wrong cells, until its own test showed that.

@@ -137,3 +137,5 @@ Finding single terms by two bitmaps, with no sort, took 18 ns, and 73 to drain: 
 The stored copy was looked at again, and left. It costs 17 ns a cell here: 5 to extract and encode, 5 in the store's thread, and 7 in TCP, copies and checksums.
 Plain values would save the first 5, and add 2 by their 23% more bytes: 3% of a step (calculated). On 64 real hosts the mean rank waited 0.01 s for its seals, and none over 0.04.
 The 0.4 to 0.7 s of *committing* there come after the seals, while the last host finishes and the votes travel.
+
+On the quiet machine, `8x4 0 wide-values 5e6 3.2e7 3` ran bare at 0.87 times the speed of mpi-direct, in a build that seems to have taken its link for slow. Held to be fast, it ran at 1.56 times. Each is one race.
