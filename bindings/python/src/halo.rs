@@ -6,9 +6,9 @@ use crate::locking::lock;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
 use coscatter::{FieldMut, Index, Layout, Op, World};
-use numpy::PyUntypedArray;
 use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
 use numpy::prelude::*;
+use numpy::{PyArray1, PyUntypedArray};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyString, PyTuple};
 use std::sync::{Mutex, MutexGuard};
@@ -140,6 +140,10 @@ impl<'py> Fields<'py> {
     fn new(given: &Bound<'py, PyTuple>) -> PyResult<Self> {
         let mut fields = Fields(Vec::new(), Vec::new());
         let arrays = |(nth, field): (usize, Bound<'py, PyAny>)| match field.cast::<PyList>() {
+            // As in NumPy, an empty list is an empty array of doubles.
+            Ok(list) if list.is_empty() => {
+                vec![(nth, PyArray1::<f64>::zeros(given.py(), 0, false).into_any())]
+            }
             Ok(list) => list.iter().map(|array| (nth, array)).collect(),
             Err(_) => vec![(nth, field)],
         };

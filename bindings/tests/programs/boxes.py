@@ -51,7 +51,10 @@ def every_call_takes_an_array_for_each_box(world, mine, order):
     result.merge_into(insides)
     for block in [insides, result.local]:
         assert np.array_equal(world.gather(level, block, everywhere, outside="skip"), whole.reshape(-1, 2))
-    world.halo(level, 1).fill(padded)
+    flat = np.concatenate(padded, axis=None)
+    world.halo(level, 1).fill(flat)
+    world.halo(level, 1).fill(padded[: len(mine)])
+    assert np.array_equal(flat, np.concatenate(padded, axis=None))
     wrapped = np.pad(whole, [(1, 1), (1, 1), (0, 0)], "wrap")
     for array, (rows, columns) in zip(padded, mine, strict=False):
         assert rows.start == rows.stop or np.array_equal(

@@ -124,7 +124,7 @@ def a_mistake_on_one_rank_fails_everywhere_and_changes_nothing(world):
         ("halo Sum of 2 F64", lambda: halo.combine("sum", field, field.copy())),
         ("halo Sum of 1 I64", lambda: halo.combine("sum", field.view("i8"))),
         ("halo fill", lambda: halo.fill(field)),
-        ("Layout", lambda: other.combine("sum", field)),
+        ("a halo's grid", lambda: other.combine("sum", field)),
         ("Tag 3", lambda: halo.combine("sum", field, tag=3)),
     ]
     for words, call in mistakes + differences * (world.size > 2):

@@ -181,7 +181,11 @@ impl Report {
             (Intent::Scatter(its), Intent::Scatter(others))
             | (Intent::Unstored(its), Intent::Unstored(others))
             | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
-            (Intent::Halo(its, call), Intent::Halo(others, same)) if call == same => its.difference(&others),
+            (Intent::Halo(its, call), Intent::Halo(others, same)) if call == same => {
+                let show = |spec: Spec| format!("{:x} (a halo's grid and ghosts, or its ids)", spec.layout);
+                let halos = (its.layout != others.layout).then(|| (Field::Layout, [its, others].map(show)));
+                halos.or_else(|| its.difference(&others))
+            }
             (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
             _ => None,
         };

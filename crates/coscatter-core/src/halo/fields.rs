@@ -96,6 +96,22 @@ struct Column {
 }
 
 impl Shape {
+    /// If each field is one row that holds all its arrays, one after another: those arrays.
+    fn split<'a>(&self, rows: &'a [FieldMut]) -> Option<Vec<FieldMut<'a>>> {
+        let mut arrays = Vec::new();
+        for row in rows {
+            let (&[(mut left, stride)], mut first) = (row.axes.as_deref()?, row.first) else { return None };
+            for (extents, _) in &self.arrays {
+                let values = extents.iter().product::<usize>() * self.components;
+                left = left.checked_sub(values)?;
+                arrays.push(FieldMut { first, axes: Some(vec![(values, stride)]), ..*row });
+                first = first.wrapping_offset(stride.wrapping_mul(values as isize));
+            }
+            (left == 0).then_some(())?;
+        }
+        Some(arrays)
+    }
+
     /// The strides of a field's `nth` array, and the number and the stride of its components.
     fn check(&self, nth: usize, axes: &[(usize, isize)]) -> Result<([isize; 3], (usize, isize)), String> {
         let ((due, is_empty), mut strides) = (&self.arrays[nth], [0; 3]);
@@ -145,6 +161,8 @@ impl<'a> Fields<'a> {
 
     pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
         let arrays = shape.arrays.len();
+        let parts = (arrays > 1).then(|| shape.split(all)).flatten();
+        let all = parts.as_deref().unwrap_or(all);
         let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
         if !all.len().is_multiple_of(arrays) {
             return Err(format!("it gave {} arrays, but a field has {arrays}, one for each box", all.len()));
