@@ -49,8 +49,9 @@ pub(crate) fn arrays<'py>(
     wanted: Option<Argument<'_, 'py>>,
 ) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
-    let block = match grid::parts_as_stored(inputs[0], layout, rank)?.filter(|parts| !parts.is_empty()) {
-        Some(parts) => grid::joined(&parts)?,
+    let parts = grid::parts_as_stored(inputs[0], layout, rank)?.filter(|parts| !parts.is_empty());
+    let block = match &parts {
+        Some(parts) => grid::joined(parts)?,
         None => grid::as_stored(&unmasked(inputs[0], "block")?, layout, rank)?,
     };
     let block = Array::new(&block, "block")?;
@@ -72,7 +73,8 @@ pub(crate) fn arrays<'py>(
             "out must be an unmasked array of {dtype} in C order, of shape {shape:?}"
         )));
     }
-    for given in inputs.iter().filter(|_| wanted.is_some()) {
+    let arrays = inputs[usize::from(parts.is_some())..].iter().copied().chain(parts.iter().flatten());
+    for given in arrays.filter(|_| wanted.is_some()) {
         if numpy.call_method1("may_share_memory", (&out, given))?.is_truthy()? {
             return Err(usage("out overlaps block or cells"));
         }

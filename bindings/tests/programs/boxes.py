@@ -50,11 +50,13 @@ def every_call_takes_an_array_for_each_box(world, mine, order):
     insides = [array[1:-1, 1:-1] for array in padded]
     result.merge_into(insides)
     for block in [insides, result.local]:
-        assert np.array_equal(world.gather(level, block, everywhere, outside="skip"), whole.reshape(-1, 2))
-    flat = np.concatenate(padded, axis=None)
+        found = world.gather(level, block, everywhere, outside="skip", out=np.zeros_like(values))
+        assert np.array_equal(found, whole.reshape(-1, 2))
+    stored = [array.swapaxes(0, "CF".index(order)) for array in padded]
+    flat = np.concatenate(stored, axis=None)
     world.halo(level, 1).fill(flat)
     world.halo(level, 1).fill(padded[: len(mine)])
-    assert np.array_equal(flat, np.concatenate(padded, axis=None))
+    assert np.array_equal(flat, np.concatenate(stored, axis=None))
     wrapped = np.pad(whole, [(1, 1), (1, 1), (0, 0)], "wrap")
     for array, (rows, columns) in zip(padded, mine, strict=False):
         assert rows.start == rows.stop or np.array_equal(
