@@ -1,204 +1,180 @@
-//! Paces bulk at the rate of this host's own link, with a short standing queue.
+//! This host's own link: the window that all peers share, and whether the link is fast.
 //!
-//! A window alone can't do that, since acknowledgements also wait in the queues of other links, and this one would idle
-//! meanwhile. So a token bucket models the queue. It drains at the measured rate, and faster if acknowledgements show
-//! that the queue has. The rate is steered so that the quickest frame of each round trip waits for [`QUEUE_S`].
+//! A frame that has arrived shows that all earlier ones have left, whomever they were for. So a peer that answers late, or never,
+//! holds up no other.
 
-use coscatter_base::{Rank, Time};
+use super::window::{MOST_BACK_S, PACKET_BYTES, Trip, Usage, Window};
+use coscatter_base::{Host, Time};
 use std::time::Duration;
 
-/// News of a death has under half a second for about ten hops, and each passes two links.
-const QUEUE_S: f64 = 0.010;
-/// With a wait under this, the link counts as having had room.
-const EMPTY_S: f64 = QUEUE_S * 0.3;
-/// How far ahead of the rate a rank may send once a queue has shown, so that a late timer leaves no gap.
-const LEAD_S: f64 = 0.008;
-/// A queue that is too long or too short is put right over this time. Any less, and noise would move the rate.
-const STEERING_S: f64 = 0.4;
-/// A link that was slow and has no queue may have recovered, so it is offered this much more, as in BBR.
-const PROBING_GAIN: f64 = 1.25;
-/// The rate is measured over about so long, in steps that are too long for a shaper's burst to fill.
-const MEMORY_S: f64 = 0.5;
-const LEAST_STEP_S: f64 = 0.04;
-/// A rank is starved if its rate is under this part of the usual one, which is its mean over about so long.
-const STARVED_PART: f64 = 0.7;
-const USUAL_S: f64 = 10.0;
-/// Added to every rank's rate, which makes the shares of the ranks on one link equal.
-const FAIR_BYTES_PER_S: f64 = 1250.0;
-/// What all ranks of a host may send before anything has been measured: at once, and in a second.
-const FIRST_BYTES: usize = 32 << 10;
-const FIRST_BYTES_PER_S: f64 = 125e3;
-/// The same, once the link looks fast.
-const GUESSED_BYTES: usize = 256 << 10;
-const LEAST_BYTES: usize = 2 << 10;
-/// After so long without bulk, the other ranks of the host may have taken this one's share.
-const IDLE: Duration = Duration::from_millis(200);
+/// The queue that a frame may meet, and the most that is added for its own length and for a faster link.
+const QUEUE_S: f64 = 0.02;
+const MOST_EXTRA_S: f64 = 0.04;
+/// More than a packet takes a link of 1 Mbit/s.
+const HARMLESS_S: f64 = 0.0125;
+/// A link that carries this much gets all of that.
+const AMPLE_BYTES_PER_S: f64 = 20e6;
+/// On a slower one, acknowledgements come in bunches, and the queue would swing with them. So a window is spread over this part
+/// of its round trip. A rank that is late may catch up by so much.
+const PACED_PART: f64 = 0.7;
+const LEAD: Duration = Duration::from_millis(30);
+/// The longest that one frame may take the link.
+const FRAME_S: f64 = 0.06;
+/// What all ranks of a host may send before anything has been measured, and once the link looks fast inwards.
+const FIRST_BYTES: f64 = 48e3;
+const GUESSED_BYTES: f64 = 256e3;
+/// A rank may always send this part of what it receives. Its acknowledgements come late through a full inbound queue or to
+/// busy cores, so it would otherwise send ever less while its peers kept it busy receiving, and finish alone.
+const KEPT_PACE: f64 = 0.7;
+/// A round trip is judged by so many frames for two hosts, or by so many for one that has no queue of its own.
+const WITNESSES: [u32; 2] = [3, 16];
+/// A full window lets one more frame go after a round trip and so long, and in any case after so long. All may have been for the dead.
+const PATIENCE_S: [f64; 2] = [0.05, 0.5];
+/// A link that carries this much of one rank's takes less time over an entry than encoding it would.
+const FAST_BYTES_PER_S: f64 = 100e6;
+/// Only a frame that follows so much of a host's says whether the link is fast: more than a shaper lets through at once.
+const TELLING_BYTES: f64 = 192e3;
+/// It says so if it waits for less than the first, and counts against that once more for each of the second, up to so many times.
+const PROMPT_S: [f64; 2] = [0.001, 0.005];
+const MOST_VOTES: f64 = 8.0;
+/// So many bytes of a host's such frames are enough to tell, and over so many of a rank's they are forgotten.
+const VOTING_BYTES: [f64; 2] = [384e3, 16e6];
 
 /// A frame's place in this rank's bulk.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Place {
     end: u64,
-    /// What the model had in the queue with it, and the bytes from the last frame that had arrived up to it.
-    pub queued_bytes: usize,
-    pending_bytes: usize,
-}
-
-impl Place {
-    /// Whether next to nothing was on its way with it.
-    pub fn is_alone(&self) -> bool {
-        self.pending_bytes <= 2 * LEAST_BYTES
-    }
-}
-
-/// A frame that has arrived.
-#[derive(Clone, Copy)]
-struct Sample {
-    end: u64,
-    sent_at: Time,
-    queued_s: f64,
+    usage: Usage,
 }
 
 #[derive(Default)]
 pub(super) struct Outlet {
+    pub window: Window,
     ranks_on_host: f64,
     /// Running totals of bytes.
     sent: u64,
     arrived: u64,
-    sent_at: Time,
-    /// The model's queue as of a time, the most that it should hold, and the rate at which it drains.
-    queued_bytes: f64,
-    drained_at: Time,
-    pub window_bytes: usize,
-    bytes_per_s: f64,
-    /// What the link has carried for this rank, and over how long that was measured.
-    carried_per_s: f64,
-    measured_s: f64,
-    /// The bytes and the seconds of the steps in which no queue lowered the rate.
-    usual: (f64, f64),
-    /// When the present round trip began, its quickest frame, and the one up to which the rate has been measured.
-    period: Time,
-    best: Option<Sample>,
-    last: Option<Sample>,
-    /// The first peer that has answered in this round trip, and whether another has.
-    witnesses: Option<(Rank, bool)>,
-    pub has_queued: bool,
-    /// A few packets have once left together without a wait, which they never do on a very slow link.
-    pub has_been_clear: bool,
+    impatient_at: Time,
+    paced_until: Time,
+    /// Means of the last round trips, and of their ways back.
+    took_s: f64,
+    back_s: f64,
+    /// The first host that has answered in this round trip, whether another has, and how many frames.
+    witnesses: Option<(Option<Host>, bool, u32)>,
+    /// When a trip last ended whose wait is known well.
+    exact_at: Time,
+    /// The bytes that speak against a fast link, and for it.
+    votes: [f64; 2],
 }
 
 impl Outlet {
     pub fn new() -> Outlet {
-        let (window_bytes, bytes_per_s) = (LEAST_BYTES, FAIR_BYTES_PER_S);
-        Outlet { ranks_on_host: 1.0, window_bytes, bytes_per_s, ..Outlet::default() }
+        let mut outlet = Outlet { ranks_on_host: 1.0, ..Outlet::default() };
+        outlet.window.guess(PACKET_BYTES);
+        outlet
     }
 
     /// What has been measured outlasts a roster.
     pub fn share_link(&mut self, ranks_on_host: usize) {
         self.ranks_on_host = ranks_on_host as f64;
-        self.window_bytes = self.window_bytes.max(FIRST_BYTES / ranks_on_host);
-        self.bytes_per_s = self.bytes_per_s.max(FIRST_BYTES_PER_S / self.ranks_on_host);
+        self.guess(FIRST_BYTES / self.ranks_on_host);
     }
 
-    /// The link looks fast inwards. Until a queue shows, it is taken to be so outwards too.
-    pub fn skip_slow_start(&mut self) {
-        if !self.has_queued {
-            self.window_bytes = self.window_bytes.max(GUESSED_BYTES / self.ranks_on_host as usize);
-        }
+    pub fn guess(&mut self, bytes: f64) {
+        self.window.guess(bytes.min(GUESSED_BYTES / self.ranks_on_host) as usize);
     }
 
-    pub fn drain(&mut self, now: Time) {
-        let drained = now.saturating_sub(self.drained_at).as_secs_f64() * self.bytes_per_s;
-        (self.queued_bytes, self.drained_at) = ((self.queued_bytes - drained).max(0.0), now);
+    pub fn is_fast(&self) -> Option<bool> {
+        let [slow, fast] = self.votes;
+        ((slow + fast) * self.ranks_on_host > VOTING_BYTES[0] || self.window.has_narrowed())
+            .then_some(fast > slow)
     }
 
-    pub fn has_room(&self) -> bool {
-        self.queued_bytes < self.window_bytes as f64
+    pub fn window_bytes(&self) -> usize {
+        self.window.bytes.max(PACKET_BYTES)
     }
 
-    /// Whether this rank sends far less than its link has usually carried for it.
-    pub fn is_starved(&self) -> bool {
-        self.bytes_per_s * self.usual.1 < STARVED_PART * self.usual.0
+    pub fn used_bytes(&self) -> usize {
+        (self.sent - self.arrived) as usize
+    }
+
+    fn is_ample(&self) -> bool {
+        self.window.bytes as f64 * self.ranks_on_host >= AMPLE_BYTES_PER_S * self.took_s
+    }
+
+    /// Whether much is on its way, of `most_bytes`, and not only for a slow peer.
+    pub fn is_busy(&self, most_bytes: usize) -> bool {
+        let (_, wait_s) = self.window.steady;
+        self.used_bytes() >= self.window_bytes().min(most_bytes) / 2
+            && (wait_s > HARMLESS_S || self.is_ample())
+    }
+
+    /// The longest frame.
+    pub fn frame_bytes(&self) -> usize {
+        let part = (FRAME_S * self.ranks_on_host / self.took_s).min(0.5);
+        ((self.window.bytes as f64 * part) as usize).max(PACKET_BYTES)
     }
 
     /// When there will be room, if no acknowledgement makes it sooner.
     pub fn room_at(&self) -> Time {
-        if self.has_room() {
-            return Time::ZERO;
-        }
-        let wait_s = (self.queued_bytes + 1.0 - self.window_bytes as f64) / self.bytes_per_s;
-        self.drained_at + Duration::from_secs_f64(wait_s.clamp(1e-4, 1.0))
+        if self.used_bytes() < self.window_bytes() { self.paced_until } else { self.impatient_at }
     }
 
     pub fn send(&mut self, now: Time, bytes: usize) -> Place {
-        if now > std::mem::replace(&mut self.sent_at, now) + IDLE {
-            self.carried_per_s /= self.ranks_on_host;
-            let first_per_s = FIRST_BYTES_PER_S / self.ranks_on_host;
-            self.bytes_per_s = self.bytes_per_s.min(self.carried_per_s.max(first_per_s));
-            (self.best, self.last, self.measured_s) = (None, None, 0.0);
-        }
         self.sent += bytes as u64;
-        self.queued_bytes += bytes as f64;
-        let pending_bytes = (self.sent - self.arrived) as usize;
-        Place { end: self.sent, queued_bytes: self.queued_bytes as usize, pending_bytes }
-    }
-
-    /// A frame has arrived, so all earlier ones have left, whomever they were for.
-    pub fn arrived(&mut self, now: Time, place: Place) {
-        self.drain(now);
-        self.arrived = self.arrived.max(place.end);
-        self.queued_bytes = self.queued_bytes.min((self.sent - self.arrived) as f64);
-    }
-
-    /// A frame for `peer` that was to be acknowledged at once has waited so long in queues on its way.
-    pub fn judge(&mut self, now: Time, peer: Rank, place: Place, sent_at: Time, queued: Duration) {
-        let sample = Sample { end: place.end, sent_at, queued_s: queued.as_secs_f64() };
-        if sample.queued_s <= EMPTY_S {
-            self.has_been_clear |= place.queued_bytes >= 2 * LEAST_BYTES;
-            // So a fast link has next to no slow start. If it was a shaper's burst, the peers' windows bound the harm.
-            let is_quick = !self.has_queued && now.saturating_sub(sent_at).as_secs_f64() <= EMPTY_S;
-            self.window_bytes = self.window_bytes.max(place.queued_bytes * if is_quick { 8 } else { 2 });
+        let windows = (self.used_bytes() as f64 / self.window_bytes() as f64).min(4.0);
+        self.impatient_at =
+            now + Duration::from_secs_f64((self.took_s + PATIENCE_S[0]).min(PATIENCE_S[1]) * windows);
+        if self.window.has_narrowed() && !self.is_ample() {
+            let takes_s = self.took_s * (bytes as f64 / self.window_bytes() as f64).min(1.0) * PACED_PART;
+            self.paced_until =
+                self.paced_until.max(now.saturating_sub(LEAD)) + Duration::from_secs_f64(takes_s);
         }
-        let best = self.best.filter(|best| best.queued_s < sample.queued_s).unwrap_or(sample);
-        self.best = Some(best);
-        let last = *self.last.get_or_insert(sample);
-        // A queue that only one peer shows may be at its end.
-        let (first, has_second) = self.witnesses.get_or_insert((peer, false));
-        *has_second |= *first != peer;
-        if sent_at < self.period || (best.queued_s > QUEUE_S && !*has_second) {
+        Place { end: self.sent, usage: self.window.usage(self.used_bytes()) }
+    }
+
+    /// A frame has reached `peer`, while so much comes in to this rank.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        (peer, is_crowded): (Option<Host>, bool),
+        place: Place,
+        trip: Trip,
+        inflow_per_s: f64,
+    ) {
+        self.arrived = self.arrived.max(place.end);
+        self.vote(trip, f64::from(place.usage.used_bytes));
+        // One absent peer must not excuse a queue that the others show.
+        if !trip.is_vague {
+            self.exact_at = now;
+        } else if self.exact_at > trip.sent_at {
             return;
         }
-        let took_s = best.sent_at.saturating_sub(last.sent_at).as_secs_f64() + best.queued_s - last.queued_s;
-        if took_s >= LEAST_STEP_S && best.end > last.end {
-            self.steer((best.end - last.end) as f64, took_s, best.queued_s);
-            self.last = Some(best);
+        self.took_s += (trip.took_s.min(PATIENCE_S[1]) - self.took_s) / 8.0;
+        self.back_s += ((trip.took_s - trip.wait_s).min(MOST_BACK_S) - self.back_s) / 8.0;
+        let own_s = trip.took_s * trip.bytes / self.window_bytes() as f64 / self.ranks_on_host;
+        let ample_s = MOST_EXTRA_S * inflow_per_s * self.ranks_on_host / AMPLE_BYTES_PER_S;
+        let allowed_s = QUEUE_S + (own_s + ample_s).min(MOST_EXTRA_S);
+        self.window.judge(now, trip, place.usage, [allowed_s, inflow_per_s], true);
+        let (first, has_second, frames) = self.witnesses.get_or_insert((peer, false, 0));
+        (*has_second, *frames) = (*has_second || *first != peer, frames.saturating_add(1));
+        let is_witnessed = (*has_second || !is_crowded) && *frames >= WITNESSES[usize::from(!*has_second)];
+        if is_witnessed && trip.sent_at >= self.window.period {
+            self.witnesses = None;
+            self.window.review(now, HARMLESS_S);
         }
-        (self.period, self.best, self.witnesses) = (now, None, None);
+        self.window.bytes =
+            self.window.bytes.max((KEPT_PACE * inflow_per_s * (self.back_s + allowed_s)) as usize);
     }
 
-    /// The link has carried so many `bytes` in `took_s`, and then had this queue.
-    fn steer(&mut self, bytes: f64, took_s: f64, queued_s: f64) {
-        if queued_s <= EMPTY_S {
-            // It could have carried more.
-            self.carried_per_s = self.carried_per_s.max(bytes / took_s);
-            self.measured_s = took_s.min(MEMORY_S);
-        } else {
-            // A ratio of sums, in which an error in one frame's delay cancels out with the next step.
-            let earlier_s = self.measured_s * MEMORY_S / (MEMORY_S + took_s);
-            self.measured_s = earlier_s + took_s;
-            self.carried_per_s = (self.carried_per_s * earlier_s + bytes) / self.measured_s;
+    /// A link is fast if no queue forms on it, however little this rank's core gives it.
+    fn vote(&mut self, trip: Trip, used_bytes: f64) {
+        if used_bytes * self.ranks_on_host < TELLING_BYTES {
+            return;
         }
-        if queued_s > QUEUE_S {
-            self.window_bytes = ((self.carried_per_s * LEAD_S) as usize).max(LEAST_BYTES);
-            self.has_queued = true;
-        } else {
-            let kept = USUAL_S / (USUAL_S + took_s);
-            self.usual = (self.usual.0 * kept + bytes, self.usual.1 * kept + took_s);
-        }
-        let factor = if queued_s <= EMPTY_S && self.is_starved() {
-            PROBING_GAIN
-        } else {
-            (1.0 + (QUEUE_S - queued_s) / STEERING_S).max(0.5)
-        };
-        self.bytes_per_s = self.carried_per_s * factor + FAIR_BYTES_PER_S;
+        let is_fast = trip.wait_s < PROMPT_S[0] || used_bytes > FAST_BYTES_PER_S * trip.took_s;
+        let weight = if is_fast { 1.0 } else { (trip.wait_s / PROMPT_S[1]).clamp(1.0, MOST_VOTES) };
+        self.votes = self.votes.map(|bytes| bytes / (1.0 + trip.bytes / VOTING_BYTES[1]));
+        self.votes[usize::from(is_fast)] += trip.bytes * weight;
     }
 }

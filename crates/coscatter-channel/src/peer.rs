@@ -230,7 +230,9 @@ impl Peer {
     /// When the next probe is due.
     pub fn probe_at(&self, timeouts: &Timeouts) -> Option<Time> {
         let stalled = self.streams.iter().filter(|stream| !stream.unacked.is_empty());
-        let wanted = stalled.map(|stream| stream.moved_at + timeouts.stall).min();
+        // Behind a queue, probes from all senders would only lengthen it.
+        let stall = (2 * self.backlog.took).clamp(timeouts.stall, timeouts.detour);
+        let wanted = stalled.map(|stream| stream.moved_at + stall).min();
         let wanted = if self.shaken { Some(Time::ZERO) } else { wanted };
         let hurry = self.shaken && self.probes < 4;
         // Probes are traffic too, and a link that is merely full must be left to drain.

@@ -38,7 +38,7 @@ impl Meter {
     /// Notes the state in which a quantum has left the link, and what it has carried since the last.
     pub fn note_link(&mut self, mail: &Mail) {
         self.flow.note_backlog(mail.now, mail.channels.is_sending());
-        self.flow.note_link(mail.now, mail.channels.room_bytes() == 0);
+        self.flow.note_link(mail.now, mail.channels.is_link_full());
         if let (Some((timeline, entered)), Some(started)) = (&mut self.timeline, self.started) {
             let before = std::mem::replace(entered, mail.channels.traffic());
             let bytes =
