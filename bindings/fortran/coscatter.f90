@@ -32,6 +32,7 @@
 !>     and stay as they are until coscatter_wait. It copies small ones, and takes a checksum of others, since gfortran
 !>     may have passed a copy that it frees. So the round has the writes as they were at the call, or fails as bad input.
 !>     Arrays that coscatter_begin can't take fail its round, which every rank hears from coscatter_wait.
+!>     That takes the round's `out=`. If the array does not fit it gives COSCATTER_USAGE, and the result all the same.
 !> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
 !>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and
 !>     have 64 bits, and gives them to coscatter_chunk_add(out, cells, values [, stat]). `type` is the values', such as COSCATTER_F64.

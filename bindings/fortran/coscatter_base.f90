@@ -54,6 +54,10 @@ module coscatter_base
     module procedure layout_blocks32, layout_blocks64
   end interface
 
+  interface coscatter_wait
+    module procedure wait_for_result
+  end interface
+
   !> Releases a config, world, layout or result. Never collective.
   interface coscatter_free
     module procedure free_config, free_world, free_layout, free_result
@@ -212,7 +216,7 @@ contains
   end subroutine
 
   !> Waits for an open round and releases it. Its arrays are then the caller's again.
-  subroutine coscatter_wait(pending, result, deadline, stat)
+  subroutine wait_for_result(pending, result, deadline, stat)
     type(coscatter_pending), intent(inout) :: pending
     type(coscatter_result), intent(out) :: result
     real(c_double), intent(in), optional :: deadline

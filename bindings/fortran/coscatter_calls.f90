@@ -3,7 +3,7 @@ module coscatter_calls
   use coscatter_accumulations, only: coscatter_accumulation, c_accumulate_add
   use coscatter_arguments
   use coscatter_halos
-  use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
+  use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, scatter_from, c_chunk_add
   use coscatter_patterns
   implicit none
 
@@ -102,6 +102,58 @@ contains
       status = c_begin_refusal(world%handle, c_text(why), options, pending%handle)
     else
       status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), for_values(options, values), pending%handle)
+    end if
+  end function
+
+  !> The output is given here and not to `begin`, for which gfortran may make a copy that it frees at once.
+  integer(c_int32_t) function wait_into(pending, result, out, deadline) result(status)
+    type(coscatter_pending), intent(inout) :: pending
+    type(coscatter_result), intent(inout) :: result
+    type(argument), intent(inout) :: out
+    real(c_double), intent(in), optional :: deadline
+    type(c_block) :: block
+    type(c_view) :: view
+    integer(c_int32_t), pointer, contiguous :: from(:), to(:)
+    integer(c_size_t) :: at
+    integer :: stat
+    call coscatter_wait(pending, result, deadline, stat)
+    status = stat
+    if (status == COSCATTER_OK) status = c_local_view(result%handle, view)
+    if (status == COSCATTER_OK) status = c_local(result%handle, out%type, block)
+    if (status /= COSCATTER_OK) return
+    if (output_complaint(view, out) /= '' .or. out%count /= block%count) then
+      status = merge_into(result, out) ! It merges nothing into such an array, and says why.
+    else if (out%count > 0) then
+      call pack_row(out)
+      if (.not. c_associated(out%row)) status = c_merge_into(result%handle, out%type, out%row, out%count)
+      if (status /= COSCATTER_OK) return
+      call c_f_pointer(block%values, from, [out%count*out%item_bytes/4])
+      call c_f_pointer(out%row, to, [size(from, kind=c_size_t)])
+      do at = 1, size(from, kind=c_size_t)
+        to(at) = from(at)
+      end do
+      call release_row(out, OUTPUT)
+    end if
+  end function
+
+  recursive integer(c_int32_t) function scatter_from_into(world, layout, op, type, items, callback, options, result, out) &
+    result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int32_t), intent(in) :: op, type
+    integer(c_int64_t), intent(in) :: items
+    procedure(coscatter_callback) :: callback
+    type(c_options), intent(in) :: options
+    type(coscatter_result), intent(inout) :: result
+    type(argument), intent(inout) :: out
+    character(:), allocatable :: why
+    why = output_complaint(view_of(layout, world%rank), out)
+    if (out%type /= type) why = 'out must have the type of the values'
+    if (why /= '') then
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
+    else
+      status = scatter_from(world, layout, op, type, items, callback, with_output(options, out), result)
+      call release_row(out, OUTPUT)
     end if
   end function
 

@@ -3,7 +3,7 @@ module coscatter_on_demand
   use coscatter_grids
   implicit none
   private
-  public :: coscatter_chunk, coscatter_callback, coscatter_scatter_from, c_chunk_add, address_if
+  public :: coscatter_chunk, coscatter_callback, coscatter_scatter_from, c_chunk_add, address_if, scatter_from
 
   !> Takes the writes of a callback, through coscatter_chunk_add.
   type :: coscatter_chunk
@@ -63,6 +63,22 @@ contains
     call_back = stat
   end function
 
+  recursive integer(c_int32_t) function scatter_from(world, layout, op, type, items, callback, options, result) &
+    result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int32_t), intent(in) :: op, type
+    integer(c_int64_t), intent(in) :: items
+    procedure(coscatter_callback) :: callback
+    type(c_options), intent(in) :: options
+    type(coscatter_result), intent(inout) :: result
+    type(context), target :: held
+    held%callback => callback
+    held%dimensions = dimensions_of(layout)
+    status = c_scatter_from(world%handle, layout%handle, op, type, int(items, c_size_t), c_funloc(call_back), &
+                            c_loc(held), options, result%handle)
+  end function
+
   recursive subroutine scatter_from64(world, layout, op, type, items, callback, result, tag, fill, deadline, &
                                       first_index, stat, stored, skip_outside)
     type(coscatter_world), intent(in) :: world
@@ -77,18 +93,14 @@ contains
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: stored, skip_outside
-    type(context), target :: held
     type(c_options) :: options
     integer(c_int32_t) :: status
-    held%callback => callback
-    held%dimensions = dimensions_of(layout)
     options = options_of(tag, deadline=deadline, first_index=first_index, stored=stored, skip_outside=skip_outside)
     if (present(fill)) options%fill = address_if(type, fill)
     if (present(fill) .and. .not. c_associated(options%fill)) then
       status = c_refuse_with(world%handle, c_null_ptr, c_text('fill must be a number of the type of the values'), options)
     else
-      status = c_scatter_from(world%handle, layout%handle, op, type, int(items, c_size_t), c_funloc(call_back), &
-                              c_loc(held), options, result%handle)
+      status = scatter_from(world, layout, op, type, items, callback, options, result)
     end if
     call finish_result(status, result, stat)
   end subroutine
