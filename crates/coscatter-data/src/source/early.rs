@@ -50,7 +50,7 @@ impl Neighbourhood {
         &mut self,
         context: &Context,
         (routed, own): (&[(Span, Rank)], usize),
-        link_is_fast: bool,
+        (may_be_fast, is_known_fast): (bool, bool),
     ) -> bool {
         let (topology, near) = (context.topology(), context.neighbours().len());
         let (mut by_host, mut by_local_rank) = (BTreeMap::<Host, usize>::new(), vec![0; near]);
@@ -67,13 +67,15 @@ impl Neighbourhood {
             [&self.hosts, &BTreeSet::new()].into_iter().map(named).find(|it| it.len() <= MOST_NEIGHBOURS);
 
         let for_merger = MERGER_ENTRIES.min(context.settings.job_config.void_entries());
-        let for_link = if link_is_fast { for_merger } else { LINK_ENTRIES.min(for_merger) };
+        // A halo may never fill its link, and so never show it to be fast. The first one that does shows it to be slow.
+        let [for_neighbour, for_link] = [may_be_fast, is_known_fast]
+            .map(|is_fast| if is_fast { for_merger } else { LINK_ENTRIES.min(for_merger) });
         let stays_at_home = 2 * by_local_rank.iter().sum::<usize>() >= by_host.values().sum();
         let is_local = stays_at_home || by_host.keys().all(|host| self.hosts.contains(host));
         let own = std::mem::take(&mut by_local_rank[topology.local_rank(context.me())]);
         by_host.iter().any(|(host, &entries)| match (is_local, *host == context.host) {
             (true, true) => by_local_rank.iter().any(|&entries| entries > for_merger / near),
-            (true, false) if self.hosts.contains(host) => entries > for_link / self.fan_in.max(1),
+            (true, false) if self.hosts.contains(host) => entries > for_neighbour / self.fan_in.max(1),
             (_, false) => entries > for_link / topology.size(),
             // It counts as if it crossed the link, so that a hot host's own ranks are sampled, as the rest are.
             // What stays with this rank is never combined. In other ranks' lots, the same hot cells would be.

@@ -254,7 +254,11 @@ impl Source {
                 // Should a plan move anything after all, the lot will need as many pages again.
                 self.is_early = self.is_early
                     && lot.routed.len() <= self.pool.free_pages()
-                    && !self.neighbourhood.needs_plan(context, (&lot.routed, self.own.values), link_is_fast);
+                    && !self.neighbourhood.needs_plan(
+                        context,
+                        (&lot.routed, self.own.values),
+                        (outbox.link.is_fast, link_is_fast),
+                    );
                 self.finish_reading(context, lot.staged.until)?;
                 self.count(context, outbox, tally, &mut lot);
             }

@@ -143,7 +143,11 @@ impl Stager {
             let tiling = &context.routes.tiling;
             self.is_early = self.may_start_early && self.has_read_all && {
                 let routed = Vec::from_iter(staged.spans.iter().map(|&it| (it, tiling.place(it.position).0)));
-                !self.neighbourhood.needs_plan(context, (&routed, 0), conditions.is_known_fast)
+                !self.neighbourhood.needs_plan(
+                    context,
+                    (&routed, 0),
+                    (conditions.link_is_fast, conditions.is_known_fast),
+                )
             };
             let lacks_sample = taken.is_none() && !self.is_early && self.partitioner.passes().is_some();
             if lacks_sample {
