@@ -58,6 +58,8 @@ pub(crate) struct Accumulators {
     rooms: [u64; REMEMBERED_ROUNDS],
     /// What the pool adds to that room in this round.
     pub ceded_bytes: usize,
+    /// The scratch of the last scatter's merger. Mapping it again would cost a short round more than filling it does.
+    pub run: Run,
 }
 
 /// An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
@@ -141,6 +143,7 @@ impl Accumulators {
     pub fn make_room(&mut self, context: &Context) {
         let (job_config, layout) = (&context.settings.job_config, context.routes.tiling.layout());
         let room = job_config.accumulator_bytes(layout.largest_block() * u64::from(layout.components())) / 2;
+        self.run = Run::default();
         while self.spare_bytes as u64 > room + job_config.spare_bytes() as u64 {
             self.free_oldest();
         }

@@ -106,7 +106,7 @@ pub(super) struct Merger {
     thin: Thin,
     entries: Vec<Entry>,
     writes: Vec<Write>,
-    run: Run,
+    pub run: Run,
     decoded: Run,
     held_bytes: usize,
     /// The part of that in `waiting`.

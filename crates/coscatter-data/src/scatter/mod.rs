@@ -132,6 +132,7 @@ impl Exchange {
         let order = visit.as_ref().map(PatternUse::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
         let source = Source::new(&context, (name.1, deposit.input, may_start_early), order, memory);
+        routed.merger.run = std::mem::take(&mut workspace.accumulators.run);
         workspace.accumulators.begin_round(&context);
         workspace.accumulators.ceded_bytes = source.ceded_bytes;
         Ok(Exchange {
@@ -362,6 +363,7 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
+        workspace.accumulators.run = self.routed.merger.run;
         workspace.accumulators.end_round(&self.context);
         workspace.messages.end_round(self.context.stocked_payload_bytes());
         self.routed.outbox.stats
