@@ -13,7 +13,7 @@ use super::sum::limbs::{self, Limbs, Scale};
 use super::table::NoMemory;
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use coscatter_base::{Op, Spec, Values};
-use coscatter_os::cpu::{Simd, at_full_speed, prefetch, prefetch_ahead};
+use coscatter_os::cpu::{Simd, at_full_speed, prefetch, prefetch_ahead, prefetch_once};
 use std::ops::{Add, Range};
 use std::ptr::null_mut;
 
@@ -23,9 +23,16 @@ pub const BATCH_WRITES: usize = 256;
 const CACHED_BYTES: usize = 128 << 10;
 /// Those of other batches are fetched so many writes ahead.
 const AHEAD: usize = 64;
+/// The input is fetched so many batches ahead, a little for each group of writes. In bursts, it would not overlap the adding.
+const BATCHES_AHEAD: usize = 3;
+const GROUP_WRITES: usize = 8;
+/// A tile's first writes are only listed, up to one for so many slots. So its table enters the cache when most come.
+const SLOTS_A_STRAY: usize = 128;
 
-/// The cells of a batch, and room for the places of those that are missed.
-type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES]);
+/// The input's indices and its values from a batch's first write on, each with how many of these items a write has.
+pub type Columns<'a> = [(&'a [u32], usize); 2];
+/// The cells of a batch, room for the places of those that are missed, and its input.
+type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES], Columns<'a>);
 
 /// Consecutive tiles, each with a table or none.
 pub struct Tiles {
@@ -38,6 +45,8 @@ pub struct Tiles {
     /// By tile: where the state of the first of `values` would lie, if its table began there. Null without a table that
     /// takes terms. Any other use of the table renews it.
     origins: Vec<*mut u64>,
+    /// By tile, from its opening until its table is [`touch`](Self::touch)ed: the slots and words of its first few writes.
+    strays: Vec<Option<(Vec<u32>, Vec<u64>)>>,
     /// Of the batch.
     terms: Vec<u128>,
 }
@@ -71,7 +80,8 @@ impl Tiles {
             Scale::of(places.map(|at| with_slice!(input, all => all[at].to_word()))).unwrap_or(Scale::UNIT);
         let count = (values.end - values.start).div_ceil(1 << shift) as usize;
         let tables = std::iter::repeat_with(|| None).take(count).collect();
-        Tiles { spec, scale, shift, values, tables, origins: vec![null_mut(); count], terms: Vec::new() }
+        let (origins, strays) = (vec![null_mut(); count], vec![None; count]);
+        Tiles { spec, scale, shift, values, tables, origins, strays, terms: Vec::new() }
     }
 
     /// How many tiles there are.
@@ -93,8 +103,20 @@ impl Tiles {
     /// Gives a tile an empty table.
     pub fn open(&mut self, tile: usize, table: Accumulator) {
         assert!(table.kind() == (self.spec.op, self.spec.ty, 1 << self.shift));
-        self.tables[tile] = Some(table);
+        (self.tables[tile], self.origins[tile]) = (Some(table), null_mut());
+        self.strays[tile] = Some(Default::default());
+    }
+
+    /// Once writes crowd in, an empty table is zeroed again. That brings it into the cache without reading memory,
+    /// where the writes would wait for each line in turn.
+    fn touch(&mut self, tile: usize) -> Result<(), NoMemory> {
+        let (Some((slots, words)), Some(table)) = (self.strays[tile].take(), &mut self.tables[tile]) else {
+            return Ok(());
+        };
+        table.states(self.scale).into_iter().for_each(|all| all.fill(0));
+        table.add_columns(&slots, &words)?;
         self.renew(tile);
+        Ok(())
     }
 
     fn renew(&mut self, tile: usize) {
@@ -103,10 +125,11 @@ impl Tiles {
     }
 
     /// Closes all tiles, and gives their tables in order.
-    pub fn take_tables(&mut self) -> impl Iterator<Item = (usize, Accumulator)> {
+    pub fn take_tables(&mut self) -> Result<impl Iterator<Item = (usize, Accumulator)>, NoMemory> {
+        (0..self.count()).try_for_each(|tile| self.touch(tile))?;
         self.origins.fill(null_mut());
         let open = self.tables.iter_mut().enumerate().filter_map(|(tile, table)| Some((tile, table.take()?)));
-        open.map(|(tile, mut table)| (table.mark_states(), (tile, table)).1)
+        Ok(open.map(|(tile, mut table)| (table.mark_states(), (tile, table)).1))
     }
 
     /// Begins a batch, whose values are the `input`'s from `first` on. A write that has a value which no table could take gets a cell in no tile.
@@ -168,9 +191,22 @@ impl Tiles {
     }
 
     /// Adds the batch's writes to open tiles. Lists the places of the others in `missed`, and says how many they are.
-    /// A table that has outgrown its limbs misses its writes too.
-    pub fn add(&mut self, cells: &[u64], missed: &mut [u8; BATCH_WRITES]) -> Result<usize, NoMemory> {
-        let (components, batch) = (self.spec.components as usize, (cells, &mut *missed));
+    /// A table that has outgrown its limbs misses its writes too, and so does one that has had only strays.
+    pub fn add(
+        &mut self,
+        cells: &[u64],
+        columns: Columns,
+        missed: &mut [u8; BATCH_WRITES],
+    ) -> Result<usize, NoMemory> {
+        // Two writes in a row are seldom strays.
+        for pair in cells.chunks(BATCH_WRITES / 4).flat_map(<[_]>::first_chunk::<2>) {
+            if let Some(tile) = self.tile_of(pair[0]).filter(|&tile| self.strays[tile].is_some())
+                && self.tile_of(pair[1]) == Some(tile)
+            {
+                self.touch(tile)?;
+            }
+        }
+        let (components, batch) = (self.spec.components as usize, (cells, &mut *missed, columns));
         let (misses, needs_settling) = match self.spec.op {
             Op::Sum if self.spec.ty.is_float() => {
                 let (misses, [_, lows]) = self.merge::<Limbs, 1>(batch, |sum, term, any| {
@@ -237,7 +273,7 @@ impl Tiles {
     #[inline(always)]
     fn merge_each<S: Pod, const VALUES: usize>(
         &mut self,
-        (cells, missed): Batch,
+        (cells, missed, columns): Batch,
         (components, is_spread): (usize, bool),
         merge: impl Fn(&mut S, S, S) -> S,
     ) -> (usize, S) {
@@ -272,24 +308,41 @@ impl Tiles {
             *state = merged;
             return (0, seen);
         }
-        let terms = cast_slice::<_, S>(&self.terms).chunks_exact(components / VALUES);
-        for (at, (&cell, terms)) in cells.iter().zip(terms).enumerate() {
-            if is_spread && let Some(later) = cells.get(at + AHEAD) {
-                fetch(later);
-            }
-            if let Some((tile, value)) = place(&tiles, cell, components)
-                && let origin = origin(tile)
-                && !origin.is_null()
-            {
-                for (nth, &term) in terms.iter().enumerate() {
-                    // SAFETY: the cell lies wholly in this tile, whose table we own. Under this operation its states are `S`s.
-                    seen = merge(unsafe { &mut *origin.wrapping_add(value / VALUES + nth) }, term, seen);
+        let (terms, width) = (cast_slice::<_, S>(&self.terms), components / VALUES);
+        let mut add = std::convert::identity(
+            #[inline(always)]
+            |at: usize, cell: u64, terms: &[S]| {
+                if is_spread && let Some(later) = cells.get(at + AHEAD) {
+                    fetch(later);
                 }
-            } else {
-                std::hint::cold_path();
-                missed[misses % BATCH_WRITES] = at as u8;
-                misses += 1;
+                if let Some((tile, value)) = place(&tiles, cell, components)
+                    && let origin = origin(tile)
+                    && !origin.is_null()
+                {
+                    for (nth, &term) in terms.iter().enumerate() {
+                        // SAFETY: the cell lies wholly in this tile, whose table we own. Under this operation its states are `S`s.
+                        seen = merge(unsafe { &mut *origin.wrapping_add(value / VALUES + nth) }, term, seen);
+                    }
+                } else {
+                    std::hint::cold_path();
+                    missed[misses % BATCH_WRITES] = at as u8;
+                    misses += 1;
+                }
+            },
+        );
+        let (groups, rest) = cells.as_chunks::<GROUP_WRITES>();
+        for (group, (some, terms)) in groups.iter().zip(terms.chunks_exact(GROUP_WRITES * width)).enumerate()
+        {
+            let first = group * GROUP_WRITES;
+            for (items, each) in columns {
+                prefetch_once(items, (first + BATCHES_AHEAD * cells.len()) * each, GROUP_WRITES * each);
             }
+            for (nth, &cell) in some.iter().enumerate() {
+                add(first + nth, cell, &terms[nth * width..][..width]);
+            }
+        }
+        for at in cells.len() - rest.len()..cells.len() {
+            add(at, cells[at], &terms[at * width..][..width]);
         }
         (misses, seen)
     }
@@ -297,16 +350,26 @@ impl Tiles {
     /// Adds one write to an open tile, the slow way. Its values are the `input`'s from `first` on.
     pub fn add_one(&mut self, cell: u64, input: Values, first: usize) -> Result<(), NoMemory> {
         let (input, range) = (words_of(self.spec.op, input), first..first + self.spec.components as usize);
+        let (tile, slot) = self.tile_and_slot(cell);
+        if let Some((slots, words)) = &mut self.strays[tile] {
+            slots.extend((slot as u32..).take(range.len()));
+            with_slice!(input, all => words.extend(all[range].iter().map(|it| it.to_word())));
+            return if slots.len() * SLOTS_A_STRAY < 1 << self.shift { Ok(()) } else { self.touch(tile) };
+        }
         let words = with_slice!(input, all => Vec::from_iter(all[range].iter().map(|it| it.to_word())));
         self.with_table(cell, |table, slot| {
             table.add_columns(&Vec::from_iter((slot as u32..).take(words.len())), &words)
         })
     }
 
+    fn tile_and_slot(&self, cell: u64) -> (usize, usize) {
+        let value = cell * u64::from(self.spec.components) - self.values.start;
+        ((value >> self.shift) as usize, value as usize & ((1 << self.shift) - 1))
+    }
+
     /// Gives `change` the table of a cell in an open tile, and the cell's first slot.
     fn with_table<R>(&mut self, cell: u64, change: impl FnOnce(&mut Accumulator, usize) -> R) -> R {
-        let value = cell * u64::from(self.spec.components) - self.values.start;
-        let (tile, slot) = ((value >> self.shift) as usize, value as usize & ((1 << self.shift) - 1));
+        let (tile, slot) = self.tile_and_slot(cell);
         let changed = change(self.tables[tile].as_mut().expect("the tile is open"), slot);
         self.renew(tile);
         changed
@@ -353,12 +416,12 @@ fn a_sum_that_outgrows_its_limbs_stays_exact() {
     for _ in 0..batches {
         let (mut cells, values) = ([200; BATCH_WRITES], [term; BATCH_WRITES]);
         tiles.load(&mut cells, Values::F64(&values), 0);
-        let misses = tiles.add(&cells, &mut [0; BATCH_WRITES]).unwrap();
+        let misses = tiles.add(&cells, Columns::default(), &mut [0; BATCH_WRITES]).unwrap();
         (0..misses).for_each(|_| tiles.add_one(200, Values::F64(&values), 0).unwrap());
         slow += misses;
     }
     let mut run = super::Run::default();
-    tiles.take_tables().for_each(|(_, mut table)| table.finish(&mut run));
+    tiles.take_tables().unwrap().for_each(|(_, mut table)| table.finish(&mut run));
     assert_eq!((run.slots, run.words), (vec![36], vec![(term * (batches * BATCH_WRITES) as f64).to_bits()]));
     assert!(slow > 0, "the table has turned into planes");
 }

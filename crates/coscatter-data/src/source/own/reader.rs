@@ -216,7 +216,7 @@ impl Reader {
         if std::mem::take(&mut self.is_first) {
             let (offset, shift) = (self.offset, context.routes.tiling.shift());
             let tables =
-                self.tiles.take_tables().map(|(tile, table)| (offset + ((tile as u64) << shift), table));
+                self.tiles.take_tables()?.map(|(tile, table)| (offset + ((tile as u64) << shift), table));
             own.hold(
                 context,
                 tables,
@@ -286,7 +286,7 @@ impl Reader {
             }
             self.tiles.load(cells, writes.values, first * components);
             let misses = if self.is_first {
-                self.tiles.add(cells, &mut missed)?
+                self.tiles.add(cells, columns.map(|(all, each)| (&all[first * each..], each)), &mut missed)?
             } else {
                 missed = std::array::from_fn(|at| at as u8);
                 cells.len()
