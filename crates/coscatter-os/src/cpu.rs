@@ -119,21 +119,13 @@ pub fn prefetch_far<T>(start: *const T, at: usize) {
 }
 
 /// Fetches the part of an input that will be read a little after `now`. The processor's own guesses stop at each page.
+///
+/// The hint says that it is read only once, so that it does not push the reader's own buffers out of the outer caches.
 #[inline(always)]
 pub fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
     const AHEAD: usize = 512;
-    prefetch_once(all, now.start + AHEAD, now.len());
-}
-
-/// Fetches `count` items of an input from `first` on, which may lie beyond its end.
-///
-/// The hint says that they are read only once, so that they do not push the reader's own buffers out of the outer caches.
-#[inline(always)]
-pub fn prefetch_once<T>(all: &[T], first: usize, count: usize) {
-    let mut at = 0;
-    while at < count {
-        let address = all.as_ptr().wrapping_add(first + at);
-        at += 64 / size_of::<T>();
+    for at in now.step_by(64 / size_of::<T>()) {
+        let address = all.as_ptr().wrapping_add(at + AHEAD);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: as in `prefetch`.
         unsafe {

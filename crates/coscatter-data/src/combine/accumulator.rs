@@ -21,6 +21,8 @@ pub struct Accumulator {
     slots: usize,
     table: AnyTable,
     is_populated: bool,
+    /// See [`zero`](Self::zero).
+    is_zeroed_first: bool,
 }
 
 enum AnyTable {
@@ -88,7 +90,7 @@ impl Accumulator {
             (Op::Xor, _) => AnyTable::Xor(Folded::new(Xor, slots)?),
             (Op::MinLoc | Op::MaxLoc, _) => AnyTable::Winners(Winners::new(op, ty, slots)?),
         };
-        Ok(Accumulator { op, ty, slots, table, is_populated: false })
+        Ok(Accumulator { op, ty, slots, table, is_populated: false, is_zeroed_first: false })
     }
 
     pub(super) fn kind(&self) -> (Op, Type, usize) {
@@ -208,7 +210,12 @@ impl Accumulator {
 
     fn finish_as<T: Element>(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
         let fill = fills(self.op, self.ty, fill).map(T::from_raw);
-        let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill, touched };
+        let out = &mut Dense {
+            values: bytemuck::cast_slice_mut(values),
+            fill,
+            touched,
+            leaves_states: self.is_zeroed_first,
+        };
         with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.finish_dense(out)));
     }
 
@@ -220,6 +227,20 @@ impl Accumulator {
         self.clear();
         self.is_populated = true;
         Ok(())
+    }
+
+    /// Readies an empty or finished table for writes, and brings it into the cache.
+    ///
+    /// From now on this must begin each use, since [`finish_dense`](Self::finish_dense) no longer clears the slots.
+    /// A table that has left the cache by then would have to be written back once more.
+    pub(crate) fn zero(&mut self) {
+        self.is_zeroed_first = true;
+        with_table!(&mut self.table, table => table.states().fill(0));
+    }
+
+    /// Whether each use must begin with [`zero`](Self::zero).
+    pub(crate) fn is_zeroed_first(&self) -> bool {
+        self.is_zeroed_first
     }
 
     /// Whether [`populate`](Self::populate) has been called.

@@ -36,12 +36,14 @@ pub(super) struct Dense<'a, T> {
     /// At even places, and at odd ones.
     pub fill: [T; 2],
     pub touched: &'a mut [u64],
+    /// The table will be zeroed before it is used again.
+    pub leaves_states: bool,
 }
 
 impl<T: Element> Dense<'_, T> {
     /// Sets the `nth` 64 values: to the `word` of their states where `touched` has a one, and to the fill elsewhere.
     ///
-    /// The states of untouched values are zero, and all are afterwards.
+    /// The states of untouched values are zero, and all are afterwards, unless it [`leaves_states`](Self::leaves_states).
     #[inline(always)]
     pub fn set<S: Pod>(&mut self, nth: usize, touched: u64, states: &mut [S; 64], word: impl Fn(S) -> u64) {
         let (values, mut last) = (self.values.get_mut(64 * nth..).unwrap_or_default(), None);
@@ -57,7 +59,9 @@ impl<T: Element> Dense<'_, T> {
         for (value, &state) in finished.iter_mut().zip(&*states) {
             *value = T::from_word(word(state));
         }
-        *states = [S::zeroed(); 64];
+        if !self.leaves_states {
+            *states = [S::zeroed(); 64];
+        }
         if touched != u64::MAX && self.fill.map(T::to_raw) != [T::from_word(word(S::zeroed())).to_raw(); 2] {
             let [even, odd] = self.fill;
             for (at, value) in finished.iter_mut().enumerate() {

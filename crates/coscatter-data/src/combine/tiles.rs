@@ -13,7 +13,7 @@ use super::sum::limbs::{self, Limbs, Scale};
 use super::table::NoMemory;
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use coscatter_base::{Op, Spec, Values};
-use coscatter_os::cpu::{Simd, at_full_speed, prefetch, prefetch_ahead, prefetch_once};
+use coscatter_os::cpu::{Simd, at_full_speed, prefetch, prefetch_ahead};
 use std::ops::{Add, Range};
 use std::ptr::null_mut;
 
@@ -23,16 +23,11 @@ pub const BATCH_WRITES: usize = 256;
 const CACHED_BYTES: usize = 128 << 10;
 /// Those of other batches are fetched so many writes ahead.
 const AHEAD: usize = 64;
-/// The input is fetched so many batches ahead, a little for each group of writes. In bursts, it would not overlap the adding.
-const BATCHES_AHEAD: usize = 3;
-const GROUP_WRITES: usize = 8;
 /// A tile's first writes are only listed, up to one for so many slots. So its table enters the cache when most come.
 const SLOTS_A_STRAY: usize = 128;
 
-/// The input's indices and its values from a batch's first write on, each with how many of these items a write has.
-pub type Columns<'a> = [(&'a [u32], usize); 2];
-/// The cells of a batch, room for the places of those that are missed, and its input.
-type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES], Columns<'a>);
+/// The cells of a batch, and room for the places of those that are missed.
+type Batch<'a> = (&'a [u64], &'a mut [u8; BATCH_WRITES]);
 
 /// Consecutive tiles, each with a table or none.
 pub struct Tiles {
@@ -100,20 +95,21 @@ impl Tiles {
         place(&(self.values.clone(), self.shift), cell, self.spec.components as usize).map(|(tile, _)| tile)
     }
 
-    /// Gives a tile an empty table.
+    /// Gives a tile a table that is empty, or will be once it is [zeroed](Accumulator::zero).
     pub fn open(&mut self, tile: usize, table: Accumulator) {
         assert!(table.kind() == (self.spec.op, self.spec.ty, 1 << self.shift));
         (self.tables[tile], self.origins[tile]) = (Some(table), null_mut());
         self.strays[tile] = Some(Default::default());
     }
 
-    /// Once writes crowd in, an empty table is zeroed again. That brings it into the cache without reading memory,
-    /// where the writes would wait for each line in turn.
+    /// Zeroes a table as writes begin to crowd in, which then find it in the cache.
     fn touch(&mut self, tile: usize) -> Result<(), NoMemory> {
         let (Some((slots, words)), Some(table)) = (self.strays[tile].take(), &mut self.tables[tile]) else {
             return Ok(());
         };
-        table.states(self.scale).into_iter().for_each(|all| all.fill(0));
+        table.zero();
+        // It must have our scale before its first term.
+        table.states(self.scale);
         table.add_columns(&slots, &words)?;
         self.renew(tile);
         Ok(())
@@ -192,12 +188,7 @@ impl Tiles {
 
     /// Adds the batch's writes to open tiles. Lists the places of the others in `missed`, and says how many they are.
     /// A table that has outgrown its limbs misses its writes too, and so does one that has had only strays.
-    pub fn add(
-        &mut self,
-        cells: &[u64],
-        columns: Columns,
-        missed: &mut [u8; BATCH_WRITES],
-    ) -> Result<usize, NoMemory> {
+    pub fn add(&mut self, cells: &[u64], missed: &mut [u8; BATCH_WRITES]) -> Result<usize, NoMemory> {
         // Two writes in a row are seldom strays.
         for pair in cells.chunks(BATCH_WRITES / 4).flat_map(<[_]>::first_chunk::<2>) {
             if let Some(tile) = self.tile_of(pair[0]).filter(|&tile| self.strays[tile].is_some())
@@ -206,7 +197,7 @@ impl Tiles {
                 self.touch(tile)?;
             }
         }
-        let (components, batch) = (self.spec.components as usize, (cells, &mut *missed, columns));
+        let (components, batch) = (self.spec.components as usize, (cells, &mut *missed));
         let (misses, needs_settling) = match self.spec.op {
             Op::Sum if self.spec.ty.is_float() => {
                 let (misses, [_, lows]) = self.merge::<Limbs, 1>(batch, |sum, term, any| {
@@ -273,7 +264,7 @@ impl Tiles {
     #[inline(always)]
     fn merge_each<S: Pod, const VALUES: usize>(
         &mut self,
-        (cells, missed, columns): Batch,
+        (cells, missed): Batch,
         (components, is_spread): (usize, bool),
         merge: impl Fn(&mut S, S, S) -> S,
     ) -> (usize, S) {
@@ -308,41 +299,24 @@ impl Tiles {
             *state = merged;
             return (0, seen);
         }
-        let (terms, width) = (cast_slice::<_, S>(&self.terms), components / VALUES);
-        let mut add = std::convert::identity(
-            #[inline(always)]
-            |at: usize, cell: u64, terms: &[S]| {
-                if is_spread && let Some(later) = cells.get(at + AHEAD) {
-                    fetch(later);
-                }
-                if let Some((tile, value)) = place(&tiles, cell, components)
-                    && let origin = origin(tile)
-                    && !origin.is_null()
-                {
-                    for (nth, &term) in terms.iter().enumerate() {
-                        // SAFETY: the cell lies wholly in this tile, whose table we own. Under this operation its states are `S`s.
-                        seen = merge(unsafe { &mut *origin.wrapping_add(value / VALUES + nth) }, term, seen);
-                    }
-                } else {
-                    std::hint::cold_path();
-                    missed[misses % BATCH_WRITES] = at as u8;
-                    misses += 1;
-                }
-            },
-        );
-        let (groups, rest) = cells.as_chunks::<GROUP_WRITES>();
-        for (group, (some, terms)) in groups.iter().zip(terms.chunks_exact(GROUP_WRITES * width)).enumerate()
-        {
-            let first = group * GROUP_WRITES;
-            for (items, each) in columns {
-                prefetch_once(items, (first + BATCHES_AHEAD * cells.len()) * each, GROUP_WRITES * each);
+        let terms = cast_slice::<_, S>(&self.terms).chunks_exact(components / VALUES);
+        for (at, (&cell, terms)) in cells.iter().zip(terms).enumerate() {
+            if is_spread && let Some(later) = cells.get(at + AHEAD) {
+                fetch(later);
             }
-            for (nth, &cell) in some.iter().enumerate() {
-                add(first + nth, cell, &terms[nth * width..][..width]);
+            if let Some((tile, value)) = place(&tiles, cell, components)
+                && let origin = origin(tile)
+                && !origin.is_null()
+            {
+                for (nth, &term) in terms.iter().enumerate() {
+                    // SAFETY: the cell lies wholly in this tile, whose table we own. Under this operation its states are `S`s.
+                    seen = merge(unsafe { &mut *origin.wrapping_add(value / VALUES + nth) }, term, seen);
+                }
+            } else {
+                std::hint::cold_path();
+                missed[misses % BATCH_WRITES] = at as u8;
+                misses += 1;
             }
-        }
-        for at in cells.len() - rest.len()..cells.len() {
-            add(at, cells[at], &terms[at * width..][..width]);
         }
         (misses, seen)
     }
@@ -416,7 +390,7 @@ fn a_sum_that_outgrows_its_limbs_stays_exact() {
     for _ in 0..batches {
         let (mut cells, values) = ([200; BATCH_WRITES], [term; BATCH_WRITES]);
         tiles.load(&mut cells, Values::F64(&values), 0);
-        let misses = tiles.add(&cells, Columns::default(), &mut [0; BATCH_WRITES]).unwrap();
+        let misses = tiles.add(&cells, &mut [0; BATCH_WRITES]).unwrap();
         (0..misses).for_each(|_| tiles.add_one(200, Values::F64(&values), 0).unwrap());
         slow += misses;
     }

@@ -25,6 +25,7 @@ pub(crate) enum Use {
     /// Holds any sum.
     Merging,
     /// Takes a rank's own writes, in any sweep. It can grow only once it lies in the merger's band.
+    /// Whoever takes it must [`zero`](Accumulator::zero) it.
     Own,
 }
 
@@ -206,6 +207,7 @@ impl Accumulators {
     /// Takes back an empty table. It `was_filled` if its bucket had it while more entries could come.
     pub fn put(&mut self, context: &Context, table: Accumulator, usage: Use, was_filled: bool) {
         self.used_slots[usage as usize] -= table.slots();
+        assert!(usage == Use::Own || !table.is_zeroed_first(), "its next user would find old sums");
         // The next tile has a table already, so those that have grown would pile up.
         if usage == Use::Own && table.bytes() as u64 > table.slots() as u64 * own_slot_bytes(&context.spec) {
             return;

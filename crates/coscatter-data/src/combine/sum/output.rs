@@ -252,9 +252,9 @@ impl ExactSum {
         self.round_listed();
         let scale = self.scale();
         if self.planes.is_open() {
-            let (mut slots, mut rounded, mut words) = ([0; 64], [0; 64], [0; 64]);
+            let (mut slots, mut rounded) = ([0; 64], [0; 64]);
             for (nth, &touched) in self.touched.words().iter().enumerate() {
-                let slots = &mut slots[..touched.count_ones() as usize];
+                let (slots, mut words) = (&mut slots[..touched.count_ones() as usize], [0; 64]);
                 slots.iter_mut().zip(ones(touched)).for_each(|(slot, at)| *slot = (64 * nth + at) as u32);
                 self.planes.round(slots, T::TYPE, &mut self.wide, &mut rounded);
                 slots.iter().zip(&rounded).for_each(|(&slot, &word)| words[slot as usize % 64] = word);

@@ -80,7 +80,11 @@ impl Picked {
                     let (before, table) =
                         match self.tables.entry(order.place(stretch.tile as usize).1 & !(slots as u64 - 1)) {
                             Entry::Occupied(it) => (it.get().bytes(), it.into_mut()),
-                            Entry::Vacant(it) => (0, it.insert(accumulators.take(context, slots, Use::Own)?)),
+                            Entry::Vacant(it) => {
+                                let table = it.insert(accumulators.take(context, slots, Use::Own)?);
+                                table.zero();
+                                (0, table)
+                            }
                         };
                     table.add_picked(
                         picks,

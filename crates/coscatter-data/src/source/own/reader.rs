@@ -286,7 +286,7 @@ impl Reader {
             }
             self.tiles.load(cells, writes.values, first * components);
             let misses = if self.is_first {
-                self.tiles.add(cells, columns.map(|(all, each)| (&all[first * each..], each)), &mut missed)?
+                self.tiles.add(cells, &mut missed)?
             } else {
                 missed = std::array::from_fn(|at| at as u8);
                 cells.len()
