@@ -135,6 +135,30 @@ pub fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
     }
 }
 
+/// Sets each item of `out` to the `item` of its position, with stores that pass the cache and so need not read memory first.
+#[inline(always)]
+pub fn write_past_cache<T: bytemuck::Pod>(out: &mut [T], item: impl Fn(usize) -> T) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::x86_64::{__m128i, _mm_sfence, _mm_stream_si128};
+        let (head, vectors, tail) = bytemuck::pod_align_to_mut::<T, __m128i>(out);
+        let mut at = 0;
+        let mut set = |items: &mut [T]| items.iter_mut().for_each(|it| (*it, at) = (item(at), at + 1));
+        set(head);
+        for vector in vectors {
+            let mut items: [__m128i; 1] = bytemuck::Zeroable::zeroed();
+            set(bytemuck::cast_slice_mut(&mut items));
+            // SAFETY: every x86-64 processor has this instruction, and nothing touches the vector before the fence.
+            unsafe { _mm_stream_si128(vector, items[0]) };
+        }
+        // SAFETY: likewise.
+        unsafe { _mm_sfence() };
+        set(tail);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    out.iter_mut().enumerate().for_each(|(at, it)| *it = item(at));
+}
+
 /// Fills `out` with the items of an input from `first` on, widened, and fetches later ones.
 #[inline(always)]
 pub fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {

@@ -399,3 +399,21 @@ fn a_sum_that_outgrows_its_limbs_stays_exact() {
     assert_eq!((run.slots, run.words), (vec![36], vec![(term * (batches * BATCH_WRITES) as f64).to_bits()]));
     assert!(slow > 0, "the table has turned into planes");
 }
+
+#[test]
+fn a_table_that_was_rounded_without_being_cleared_takes_strays_and_crowds_anew() {
+    use coscatter_base::{Layout, Type};
+    for op in [Op::Sum, Op::Max] {
+        let spec = Spec::new(&Layout::blocks(1024, 1), op, Type::F64, 0, 0);
+        let mut table = Accumulator::new(op, Type::F64, 1024, usize::MAX, false).unwrap();
+        for (value, count) in [(9.0, 200), (5.0, 3), (3.0, 100), (1.0, 0)] {
+            let (values, mut finished) = (Values::F64(&[value]), [0.0; 1024]);
+            let mut tiles = Tiles::new(spec, (0..1024, 10), values, 0..1);
+            tiles.open(0, table);
+            (0..count).for_each(|cell| tiles.add_one(cell, values, 0).unwrap());
+            table = tiles.take_tables().unwrap().next().unwrap().1;
+            table.finish_dense(cast_slice_mut::<f64, _>(&mut finished), 0, &mut [0; 16]);
+            assert_eq!(finished, std::array::from_fn(|cell| if (cell as u64) < count { value } else { 0.0 }));
+        }
+    }
+}

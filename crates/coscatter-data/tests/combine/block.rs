@@ -262,3 +262,24 @@ fn values_with_places_survive_a_piece_and_are_found_in_every_way() {
         }
     }
 }
+
+#[test]
+fn a_large_output_gets_every_value_and_the_fill_however_it_is_aligned_and_nothing_beside_it() {
+    const LEN: usize = 700_001;
+    let (mut block, mut expected) =
+        (Block::new(Type::U32, LEN as u64, 7, &Recycler::default()), vec![7; LEN]);
+    // Thick and thin spans, with gaps of a few values and of many.
+    for (offset, width, step) in [(1, 1001, 1), (1003, 65_536, 3), (70_001, 60_000, 999), (LEN - 9, 7, 1)] {
+        let slots = Vec::from_iter((0..width).step_by(step));
+        let words = Vec::from_iter(slots.iter().map(|&slot| u64::from(slot) + offset as u64 + 10));
+        slots.iter().zip(&words).for_each(|(&slot, &word)| expected[offset + slot as usize] = word as u32);
+        let mut run = Run::default();
+        (run.slots, run.words) = (slots, words);
+        block.insert(offset as u64, width.into(), &run).unwrap();
+    }
+    for skipped in 1..=4 {
+        let mut all = vec![1_u32; skipped + LEN + 4];
+        block.write_all(&mut all[skipped..][..LEN]);
+        assert!(all == [&[1; 4][..skipped], &expected, &[1; 4]].concat());
+    }
+}

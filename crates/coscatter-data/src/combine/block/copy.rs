@@ -53,7 +53,7 @@ impl Block {
             // The few pages that hold values are all that it costs, and the block stays packed.
             let fits = earlier < FREE_SPARSE_COPIES || has_room(self.touched_page_bytes(), room);
             fits.then(|| self.allocate(Pages::Small)).flatten().map(|(mut dense, _)| {
-                self.spread_into(dense.values_mut::<T>());
+                self.spread_into(dense.values_mut::<T>(), false);
                 dense.into_words()
             })
         } else {

@@ -7,11 +7,15 @@
 use super::{Block, BlockError, Span, fill_by_turns};
 use crate::combine::element::Element;
 use coscatter_base::Type;
+use coscatter_os::cpu::write_past_cache;
 use coscatter_os::fork::ProcessGuard;
 use coscatter_os::memory::{Buffer, Freed, Mapping};
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
+
+/// A larger output would not stay in a core's share of the cache. Where memory is the limit, passing the cache halves its time.
+const CACHED_OUTPUT_BYTES: usize = 2 << 20;
 
 /// A page fault costs about as much as writing so many bytes.
 const FAULT_BYTES: usize = 32 << 10;
@@ -272,7 +276,7 @@ impl Block {
 
     /// Moves the packed values into `dense`, which becomes the block's. Only one thread may be here.
     pub(super) fn unpack<T: Element>(&self, mut dense: Dense) -> &Dense {
-        self.spread_into(dense.values_mut::<T>());
+        self.spread_into(dense.values_mut::<T>(), false);
         let dense = self.dense.set(dense);
         self.give_up_packed_if_dense();
         dense
@@ -284,22 +288,30 @@ impl Block {
     /// If `out` has not the block's shape.
     pub fn write_all<T: Element>(&self, out: &mut [T]) {
         assert_eq!((T::TYPE, out.len() as u64), self.shape());
-        let mut from = 0;
-        for (&start, span) in &self.spans {
-            if let Span::Thick { width, .. } = *span {
-                fill_by_turns(&mut out[from..start as usize], self.fill_from(from as u64));
-                from = start as usize + width as usize;
+        let (mut from, passes_cache) = (0, size_of_val(out) > CACHED_OUTPUT_BYTES);
+        let thick = self.spans.iter().filter_map(|(&start, span)| match *span {
+            Span::Thick { width, .. } => Some((start as usize, width as usize)),
+            _ => None,
+        });
+        for (start, width) in thick.chain([(out.len(), 0)]) {
+            let (gap, fill) = (&mut out[from..start], self.fill_from(from as u64));
+            match passes_cache {
+                true => write_past_cache(gap, |at| fill[at % 2]),
+                false => fill_by_turns(gap, fill),
             }
+            from = start + width;
         }
-        fill_by_turns(&mut out[from..], self.fill_from(from as u64));
-        self.spread_into(out);
+        self.spread_into(out, passes_cache);
     }
 
     /// Writes the set values to their places in `all`.
-    pub(super) fn spread_into<T: Element>(&self, all: &mut [T]) {
+    pub(super) fn spread_into<T: Element>(&self, all: &mut [T], passes_cache: bool) {
         for (&start, &span) in &self.spans {
             let out = &mut all[start as usize..];
             self.view(start, span, |view| match view {
+                View::Thick(_, values) if passes_cache => {
+                    write_past_cache(&mut out[..values.len()], |at| values[at])
+                }
                 View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
                 View::Thin(slots, values) => slots.iter().for_each(|(nth, slot)| out[slot] = values.get(nth)),
             });
