@@ -90,6 +90,35 @@ Entries that leave before the plan may be void, and could not be taken out of a 
 A moved tile's sums go into the lot that closes its sweep. If the pool is full the lot is cut there, and one page that was held back from the start ensures progress.
 The plan's sample does not see own writes, so it takes a move for cheaper than it is, by up to two entries a cell.
 
+## Memory is the limit
+
+**A table is zeroed as writes crowd in, and is not cleared when it is rounded. An output of over 2 MiB is written past the cache.** With a rank on each core, a machine gives each about 3 GB/s,
+and the bytes decide. For `mesh 5e6`, by calculation, a plain loop moves 106 MB, and we moved about 150: the input's 80, the tables' 10 four times, and the block twice and the output twice. Now it is about 132.
+
+We first took the loop for the limit, and tuned it in a model in C, on 8 cores of a busy Zen 5. Milliseconds for 5e6 writes:
+
+| the model | mesh | unstructured |
+|---|--:|--:|
+| a plain `+=` | 10.6 | 21.5 |
+| our loop | 16.6 | 25.4 |
+| each table zeroed at its first write | 13.2 | 16.3 |
+| and the input fetched within the loop, not in bursts | 11.7 | 13.8 |
+| and indices, splitting and adding in one loop | 10.0 | 12.4 |
+
+We built the first two (*Zero a table as own writes reach it, and fetch the input meanwhile*), and raced them with less fetching of slots. **On 32 quiet Zen 3 cores that was slower:**
+`8x4 mesh` took 73 to 78 ms for 61 to 71, and `unstructured` 99 to 118 for 94 to 103. So the model ran there too, in three runs that were spoilt: the cores waited 13 to 19 s of 300 for their host.
+On mesh, no loop of 24 differed clearly from the plain one's 41 to 45 ms. All of our excess came after it:
+
+| the model, rounding and copying out, 32 threads | 1e6 values in cold tables | 3e5 through one warm table |
+|---|--:|--:|
+| as it was | 27-33 | 5.1-6.8 |
+| the output past the cache | 21-28 | 3.1, 3.3, 6.7 |
+| and the block too (not built: a stored round reads it again at once) | 20-27 | 3.2-3.5 |
+| and no clearing | 15-19 | |
+
+The fetching within the loop came out again. On one busy Zen 5 core, what stays changes little: 18.2 ms against 18.3 on mesh, and 38 against 40 on unstructured.
+A tile's first few writes are only listed, or 1% of strays would zero every table long before its turn.
+
 ## Not tried
 
-A loop that reads flat indices in place, one address range for all tables, fetching a tile in order as a band enters it, and TwoSum in the block itself for sparse rounds.
+One address range for all tables, and TwoSum in the block itself for sparse rounds.
