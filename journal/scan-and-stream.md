@@ -12,7 +12,7 @@ The survey needed every value's exponent, since their range bounds a merger's me
 | scan all indices and few values; a narrow first window | the same sample, plan and 1,607 MB; a fifth pass | **kept** |
 | scan every array that needs a plan | 8x4 calm: the slowest source ends at 106 ms, where the plan came at 86. Three simulated tests with thin margins failed | only beyond the pool |
 | a narrow first window for every input | with 5 writes a cell it merges to so little that the links stopped for 11% of a simulated step | only with fewer writes than cells |
-| sample the first 3% of the writes | Tidewater's hot cells hardly repeat in them, and would weigh 6 times too much (calculated) | not built |
+| sample the first 3% of the writes | Tidewater's hot cells hardly repeat in them, and would weigh about 20 times too much (calculated) | not built |
 | stream small lots over a slow link at first | each lot sends the hot cells again: about 0.5 s of link (calculated) | not built |
 | lots of a quarter of the size on fast links | calm 299 ms to 406, storm 224 to 289, unequal 416 to 593: each lot brings all tables through the cache | no |
 
@@ -68,7 +68,7 @@ So a partition stays one tile. Hot partitions still stay in the pool: leaving it
 
 ## Fast links
 
-`coscatter bench` on 8x4, bare, 5e6 writes a rank: the ms that the mean and the slowest rank spent in each stage, with a scan.
+`coscatter bench` on 8x4, bare, 5e6 writes a rank: the ms that the mean and the slowest rank spent in each stage. That build scanned storm too.
 
 | | step | source | aggregator | merger |
 |---|--:|--:|--:|--:|
@@ -76,8 +76,9 @@ So a partition stays one tile. Hot partitions still stay in the pool: leaving it
 | storm | 207 | 61; 101 | 13; 25 | 19; 27 |
 | unequal | 536 | 67; 286 | 16; 63 | 20; 35 |
 
-With 32 ranks this machine gives each about 3 GB/s. A source moves 26 bytes a write, which is 43 ms, so it is at its roofline. Half of a step is TCP, CRCs and waiting for the slowest rank. Tiles of half the size gained nothing.
-One race gave 1.9, 2.0 and 3.3 times the speed of `mpi-direct` for calm, storm and zipf, where the aim is 2.5.
+With 32 ranks this machine gives each about 3 GB/s. A source moves 26 bytes a write, which is 43 ms, so it is at its roofline. Half of a step is TCP, CRCs and waiting for the slowest rank. Tiles of half or twice the size gained nothing.
+Four times the credit and backlog took unequal from 536 ms to 416, but in a second trial only from 466 to 451, and calm from 221 to 254. The backlog alone gave 426 and 221. Equal jobs differed by 12%, so both stay.
+One race gave 1.9, 2.0 and 3.3 times the speed of `mpi-direct` for calm, storm and zipf, where the aim is 2.5. It scanned all three.
 
 ## Other types and layouts
 
