@@ -157,9 +157,9 @@ impl Grid {
                     point[axis] = self.wrap((first + at, axis, index), first_index as i64, periodic[axis])?;
                 }
             }
-            let Some(&Numbering { origin, strides }) =
-                self.numberings.get(self.lattice.find::<D>(point, &self.boxes))
-            else {
+            let (nth, boxes) = (self.lattice.find::<D>(point, &self.boxes), &self.boxes);
+            let numbering = self.numberings.get(nth).filter(|_| !self.has_gaps || boxes[nth].contains(point));
+            let Some(&Numbering { origin, strides }) = numbering else {
                 return Err(BadInput::InGap { position: (first + at) as u64 });
             };
             *out =

@@ -104,7 +104,7 @@ impl Lattice {
         Ok(Lattice { axes, patches: patches.collect(), shared })
     }
 
-    /// The place of the box that holds `point`, or one beyond all `boxes`. It lies within a grid of `D` dimensions.
+    /// The place of the box that holds `point`, which lies within a grid of `D` dimensions. In a gap it may be any number.
     #[inline(always)]
     pub fn find<const D: usize>(&self, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
         let patch: usize = (0..D).map(|axis| self.axes[axis].share(point[axis])).sum();

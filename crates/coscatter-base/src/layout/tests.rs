@@ -162,3 +162,23 @@ fn grids_with_the_same_blocks_differ_by_shape_boxes_order_and_periods() {
     let with = |empty| Layout::grid([2, 2], [[0..2, 0..2], empty], Order::C).unwrap();
     assert_eq!(with([0..0, 0..0]).digest(), with([9..9, 0..2]).digest());
 }
+
+/// A long axis rounds the lattice's planes, and many ragged boxes thin them out. A patch with one box may then be partly a gap.
+#[test]
+fn a_cell_in_a_gap_has_no_number_however_near_it_lies_to_a_box() {
+    let long = (
+        vec![1_000_003],
+        Vec::from_iter((0..9).map(|nth| Vec::from([nth * 99_991 + 5..nth * 99_991 + 70; 1]))),
+    );
+    let diagonal = (vec![1000; 3], Vec::from_iter((0..99).map(|nth| vec![10 * nth + 1..10 * nth + 4; 3])));
+    for (shape, boxes) in [long, diagonal] {
+        let grid = Layout::from_boxes(shape, [&boxes], Order::C, true).unwrap();
+        for its in &boxes {
+            let has = |corner: fn(&Range<u64>) -> u64| {
+                grid.cell_at(Vec::from_iter(its.iter().map(|it| corner(it) as i64))).is_some()
+            };
+            assert!(has(|it| it.start) && has(|it| it.end - 1), "{its:?}");
+            assert!(!has(|it| it.start - 1) && !has(|it| it.end), "{its:?}");
+        }
+    }
+}
