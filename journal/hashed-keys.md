@@ -47,7 +47,7 @@ The aim is five times NumPy's `unique`, which takes about 20 ns a key here. Of 1
 | 33 | 12 | 10 | 8 | 6 | 5 | 9 | 23 |
 
 A first round must touch 20 bytes of pool and 18 of block for each key, where NumPy touches about 30 in huge pages.
-Through Python, a job's first round of 2e6 keys took 0.17 to 0.29 s in five runs, and `unique` 0.03 to 0.14 s. Three met the aim, each because NumPy was slow; the others were near six times.
+Through Python, a job's first round of 2e6 keys took 0.15 to 0.28 s in ten runs, and `unique` 0.02 to 0.14 s. Four met the aim, three of them because NumPy was slow. So it is about six times, and **the aim is missed**.
 Gathers and patterns still pay for each tile. So does a block that is written again from memory, after its file was lost.
 
 ## Wrong guesses

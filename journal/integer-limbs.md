@@ -139,3 +139,8 @@ Plain values would save the first 5, and add 2 by their 23% more bytes: 3% of a 
 The 0.4 to 0.7 s of *committing* there come after the seals, while the last host finishes and the votes travel.
 
 On the quiet machine, `8x4 0 wide-values 5e6 3.2e7 3` ran bare at 0.87 times the speed of mpi-direct, in a build that seems to have taken its link for slow. Held to be fast, it ran at 1.56 times. Each is one race.
+Three races of `4x2 0 wide-values 5e6 8e6` on the busy machine gave only 0.69, 1.15 and 0.97. Adding to the planes still takes 5.3 ns a write there, and rounding 2.1.
+
+**A block that is a tenth full is behind MPI, whatever its values.** `4x2 0 storm 1e6 8e7` ran at 0.64 times its speed over 25 steps, and at 0.17 and 0.22 over the first five.
+Such a block is dense, so it is filled and then copied to `out`, where MPI only clears its array. Each kept round first needs 80 MB of fresh pages too.
+Keeping it packed would mend both, but the memory bound has room only for a sixteenth of a block in that form. Not built.
