@@ -91,7 +91,7 @@ module coscatter
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
   use coscatter_checkpoints, only: coscatter_saved, coscatter_checkpoint, coscatter_last_checkpoint, coscatter_items_of, &
-                                   coscatter_restore
+                                   coscatter_restore, coscatter_wants_checkpoint
   use coscatter_halos, only: coscatter_halo, coscatter_pending_halo, coscatter_free
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from

@@ -40,6 +40,12 @@ module coscatter_checkpoints
       type(c_saved), intent(inout) :: saved
     end function
 
+    integer(c_int32_t) function c_wants_checkpoint(world, wanted) bind(C, name='coscatter_wants_checkpoint')
+      import
+      type(c_ptr), value :: world
+      logical(c_bool), intent(inout) :: wanted
+    end function
+
     integer(c_int32_t) function c_items_of(world, round, rank, first, count) bind(C, name='coscatter_items_of')
       import
       type(c_ptr), value :: world
@@ -84,6 +90,17 @@ contains
       call release_row(given, INPUT)
     end if
     call finish(status, stat)
+  end subroutine
+
+  !> Collective: whether the job wants a checkpoint now, because a host is to be drained. It is the same on all ranks.
+  subroutine coscatter_wants_checkpoint(world, wanted, stat)
+    type(coscatter_world), intent(in) :: world
+    logical, intent(out) :: wanted
+    integer, intent(out), optional :: stat
+    logical(c_bool) :: it
+    it = .false.
+    call finish(c_wants_checkpoint(world%handle, it), stat)
+    wanted = it
   end subroutine
 
   !> The last checkpoint. Not collective. After COSCATTER_FAULT_RESTARTED it is the same on all ranks.

@@ -131,3 +131,17 @@ def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
         assert "give its --shape" in export([store], 4, out, succeeds=False)
         assert "another layout" in export([store], 4, out, "--shape=10,30", "--parts=1,3", succeeds=False)
     assert len(answers) >= 2
+
+
+def test_a_sparse_array_takes_a_page_of_the_disk_for_each_touched_cell(tmp_path):
+    program = """if True:
+        import coscatter, numpy
+        with coscatter.join() as world:
+            cells = numpy.arange(100) * 100_003
+            world.scatter(coscatter.Layout.blocks(10**7, world.size), "sum", cells, cells + 0.5, tag=1)"""
+    launch(2, sys.executable, "-c", program, options=("--store", tmp_path / "store"))
+    export([tmp_path / "store"], 1, tmp_path / "out.npy")
+    array, cells = np.load(tmp_path / "out.npy"), np.arange(100) * 100_003
+    assert np.array_equal(np.flatnonzero(array), cells) and np.array_equal(array[cells], 2 * cells + 1)
+    about = (tmp_path / "out.npy").stat()
+    assert 512 * about.st_blocks <= 200 * about.st_blksize

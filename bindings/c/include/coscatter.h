@@ -458,6 +458,11 @@ coscatter_status coscatter_checkpoint(const struct coscatter_world *world,
 coscatter_status coscatter_last_checkpoint(const struct coscatter_world *world,
                                            struct coscatter_saved *saved);
 
+// Collective: says whether the job wants a checkpoint now, because a host is to be drained. It is a short round, and
+// gives all ranks the same answer.
+coscatter_status coscatter_wants_checkpoint(const struct coscatter_world *world,
+                                            bool *wanted);
+
 // Gives the `first` item that `rank` gave to the checkpoint of `round`, and their `count`. Not collective.
 coscatter_status coscatter_items_of(const struct coscatter_world *world,
                                     uint64_t round,

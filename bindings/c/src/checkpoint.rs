@@ -97,6 +97,21 @@ pub extern "C" fn coscatter_last_checkpoint(
     })
 }
 
+/// Collective: says whether the job wants a checkpoint now, because a host is to be drained. It is a short round, and
+/// gives all ranks the same answer.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_wants_checkpoint(
+    world: Option<&WorldHandle>,
+    wanted: Option<&mut MaybeUninit<bool>>,
+) -> Code {
+    guard(|| {
+        let world = &given(world, "world")?.0;
+        let wanted = wanted.ok_or_else(|| world.refuse("`wanted` is NULL"))?.write(false);
+        *wanted = world.wants_checkpoint()?;
+        Ok(())
+    })
+}
+
 /// Gives the `first` item that `rank` gave to the checkpoint of `round`, and their `count`. Not collective.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_items_of(

@@ -342,6 +342,12 @@ impl World {
         self.unless_refused(tag.py(), keywords, || checkpoint::take(&world, rounds, items, keywords))?
     }
 
+    /// Collective: whether the job wants a checkpoint now, because a host is to be drained. It is the same on all ranks.
+    fn wants_checkpoint(&self, py: Python<'_>) -> PyResult<bool> {
+        let world = self.joined()?;
+        waiting::blocking(py, move || world.wants_checkpoint())
+    }
+
     /// The last checkpoint, if there is one. Not collective. After a restart it is the same on all ranks.
     fn last_checkpoint(&self, py: Python<'_>) -> PyResult<Option<Checkpoint>> {
         let world = self.joined()?;

@@ -64,6 +64,10 @@ int main(void) {
 
     OK(coscatter_checkpoint(world, NULL, 0, NULL, 0, 1, NULL));
     EXPECT(coscatter_restore(world, saved.round, 0, all, 1, sizeof *all) == COSCATTER_EXPIRED);
+    bool wanted = true;
+    EXPECT(coscatter_wants_checkpoint(world, me.rank ? &wanted : NULL) == COSCATTER_FAILED);
+    OK(coscatter_wants_checkpoint(world, &wanted));
+    EXPECT(!wanted);
     OK(coscatter_close(world));
     puts("passed");
 }

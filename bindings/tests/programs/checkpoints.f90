@@ -13,6 +13,7 @@ program checkpoints
   type(coscatter_saved) :: saved
   integer(int64), parameter :: NONE(0) = 0
   integer :: stat, i, r
+  logical :: wanted = .true.
 
   call coscatter_join(world)
   call coscatter_last_checkpoint(world, saved)
@@ -21,6 +22,8 @@ program checkpoints
   call columns_sections_and_components_are_items
   call what_cannot_be_read_fails_on_all
   call a_pointer_to_a_component_is_right_or_refused
+  call coscatter_wants_checkpoint(world, wanted)
+  call expect(.not. wanted, 'no drain')
   call coscatter_close(world)
   print '(a)', 'passed'
 

@@ -1,7 +1,9 @@
 //! The `coscatter` command. It stands on the library's public API alone.
 
 mod bench;
+mod drain;
 mod export;
+mod job_choice;
 mod key;
 mod processes;
 mod report;
@@ -31,6 +33,8 @@ enum Command {
     Bench(bench::Args),
     /// Say what a running job is doing, and who is being waited for
     Status(status::Args),
+    /// Move the ranks of one host of a running job to a spare
+    Drain(drain::Args),
     /// Draw a recorded run as one HTML page
     Report(report::Args),
     /// Write a new key to a file, for a job on several machines
@@ -49,6 +53,7 @@ fn main() -> ExitCode {
         Command::Run(args) => run::launch(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Status(args) => status::show(&args),
+        Command::Drain(args) => drain::run(&args),
         Command::Report(args) => report::write(&args),
         Command::Key(args) => key::write(&args),
         Command::Export(args) => export::write(&args),

@@ -108,7 +108,7 @@ fn run<'a>(
         if timing::is_timed(step, args.steps) {
             times.push(StepTime { whole: began.elapsed(), rounds: moved.elapsed() });
         }
-        if stored && (step + 1) % args.checkpoint_every == 0 {
+        if stored && ((step + 1) % args.checkpoint_every == 0 || world.wants_checkpoint()?) {
             world.checkpoint((step + 1).into(), &fields.rounds(), all)?;
         }
         *steps_done += 1;

@@ -60,6 +60,11 @@ pub struct Args {
     /// Give it in place of --node or --first-rank
     #[arg(long, help_heading = FAULTS)]
     pub spare: bool,
+    /// If the job loses a machine and has no spare, take a share of its ranks beside this machine's own
+    #[arg(long, conflicts_with = "spare", requires = "place", help_heading = FAULTS)]
+    // Off, since the machine then needs memory for more ranks, and the busiest one sets the pace. With it a job outlives
+    // a lost machine and keeps none idle. Turn it on if there is room for one rank more. See journal/drains.md.
+    pub absorb: bool,
     /// Resume from the stores of another number of ranks, if most voters' stores and all kept blocks are on these machines
     #[arg(long, help_heading = FAULTS)]
     pub resize: bool,

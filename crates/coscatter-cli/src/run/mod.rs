@@ -8,6 +8,7 @@
 //!    └─ rank ...    each in a process group of its own
 //! ```
 
+mod absorber;
 mod args;
 mod input;
 mod launcher;

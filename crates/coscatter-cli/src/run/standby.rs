@@ -6,8 +6,8 @@ use super::args::Args;
 use super::output::Output;
 use super::process::{ENDING, HURRY};
 use anyhow::{Result, bail, ensure};
-use coscatter::Config;
-use coscatter::observe::{Spare, Vacancy, Verdict, name_ranks};
+use coscatter::observe::{Purpose, Spare, Vacancy, Verdict, name_ranks};
+use coscatter::{Config, Rank};
 use std::net::SocketAddr;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -39,7 +39,9 @@ impl<'a> Standby<'a> {
     pub fn new(args: &Args, output: &'a Output) -> Result<Standby<'a>> {
         // A bad setting shows now, and not when the spare is needed.
         let config = Config::from_env()?;
-        let spare = Spare::new(&config, args.ranks)?;
+        let purpose =
+            if args.absorb { Purpose::Absorb(Rank(args.place()?.first_rank)) } else { Purpose::Spare };
+        let spare = Spare::new(&config, args.ranks)?.with_purpose(purpose);
         Ok(Standby { spare, config, room: args.ranks, output, said: String::new(), lease: None })
     }
 
@@ -82,6 +84,20 @@ impl<'a> Standby<'a> {
         Ok(Waited::Ended(1))
     }
 
+    /// For a launcher that has ranks already: gives those that it has just been granted. It never waits.
+    pub fn look(&mut self) -> Result<Option<Vec<u32>>> {
+        self.spare.set_taken(None);
+        // A world of another size may have the seeds for a while.
+        while let Ok(Some((verdict, sent))) = self.spare.poll() {
+            // A reply that was under way when the last ranks joined grants them again.
+            let is_stale = matches!(&verdict, Verdict::Granted(its, _) if self.lease.as_ref().is_some_and(|it| it.0 == *its && sent < it.1));
+            if !is_stale && let Some(ranks) = self.hear(verdict, sent)? {
+                return Ok(Some(ranks));
+            }
+        }
+        Ok(None)
+    }
+
     fn hear(&mut self, verdict: Verdict, sent: Instant) -> Result<Option<Vec<u32>>> {
         let reason = match verdict {
             Verdict::Granted(vacancy, left) if sent.elapsed() < left / 2 => {
@@ -104,7 +120,12 @@ impl<'a> Standby<'a> {
                 "no holder of rank {owner}'s blocks answers. Bring one back; or, to go on without those blocks, start the lost ranks by hand"
             ),
             Verdict::NoRoom(ranks) => format!("it had {ranks} ranks, and this spare has -n {}", self.room),
-            Verdict::Granted(..) | Verdict::NoVacancy | Verdict::Undecided | Verdict::Closed => {
+            Verdict::Granted(..)
+            | Verdict::NoVacancy
+            | Verdict::Undecided
+            | Verdict::Closed
+            | Verdict::Polling
+            | Verdict::Draining(_) => {
                 return Ok(None);
             }
         };

@@ -1,5 +1,6 @@
 //! The ranks' parent. It starts them, restarts those that crash, and ends the job when one is gone for good.
 
+use super::absorber::{Absorber, Change};
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
 use super::nesting::{clean_up_inner_stores, outermost_store};
@@ -30,6 +31,8 @@ const SIGNAL_LAG: Duration = Duration::from_millis(500);
 /// When thousands of ranks fail together, the first few say why.
 const MAX_FAILURES_NAMED: u32 = 8;
 
+const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
+
 pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     // Out of the launcher's group, a signal to that group reaches the ranks once, and SIGKILL misses us.
     rustix::process::setsid().context("cannot start a session")?;
@@ -48,6 +51,8 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     } else {
         let ranks = Vec::from_iter((args.run.place()?.first_rank..).take(args.run.ranks as usize));
         let mut job = Job::new(&args.run, &output, ranks, None)?;
+        job.absorber =
+            args.run.absorb.then(|| Standby::new(&args.run, &output)).transpose()?.map(Absorber::new);
         (job.run(&signals, launcher_lives), job.is_asked_to_stop)
     };
     drop(descendants);
@@ -141,6 +146,7 @@ struct Job<'a> {
     /// A spare's, until its ranks have joined.
     standby: Option<Standby<'a>>,
     has_lapsed: bool,
+    absorber: Option<Absorber<'a>>,
     machine: String,
     output: &'a Output,
     alive: HashMap<Pid, Incarnation>,
@@ -183,6 +189,7 @@ impl<'a> Job<'a> {
             ranks,
             standby,
             has_lapsed: false,
+            absorber: None,
             input: input.context("cannot keep the input for a restart")?,
             machine,
             output,
@@ -213,7 +220,9 @@ impl<'a> Job<'a> {
             if !self.may_go_on() {
                 return KILLED;
             }
-            let turn = if self.standby.is_some() { standby::TURN } else { Duration::MAX };
+            self.absorb();
+            let turn =
+                if self.standby.is_some() || self.absorber.is_some() { standby::TURN } else { Duration::MAX };
             match signals.recv_timeout(patience.min(turn)).ok() {
                 Some(SIGCHLD) => self.reap(),
                 // A second Ctrl-C does not wait.
@@ -261,13 +270,43 @@ impl<'a> Job<'a> {
         let has_lapsed = self.standby.as_mut().is_some_and(|standby| !standby.renew());
         self.standby.take_if(|_| self.superseded.as_ref().is_some_and(Superseded::has_joined));
         if has_lapsed && self.standby.is_some() {
-            self.output.note(format_args!(
-                "the job has not renewed the takeover, so these ranks are ended before they join"
-            ));
+            self.output.note(format_args!("{LAPSED}"));
             self.has_lapsed = self.phase == Phase::Running;
             return false;
         }
         true
+    }
+
+    fn absorb(&mut self) {
+        let takes_more = self.phase == Phase::Running && self.ends.is_empty();
+        match self.absorber.as_mut().and_then(|it| it.poll(self.output, takes_more)) {
+            Some(Change::Start(ranks)) => {
+                let have_started =
+                    ranks.into_iter().all(|rank| self.start(Incarnation { rank, restarts: 0 }));
+                if !have_started {
+                    self.enter(Phase::Grace, self.args.grace);
+                }
+            }
+            Some(Change::Kill(ranks)) => {
+                self.output.note(format_args!("{LAPSED}"));
+                self.ends.retain(|end| !ranks.contains(&end.incarnation.rank));
+                let lapsed = self.alive.extract_if(|_, it| ranks.contains(&it.rank));
+                lapsed.for_each(|(group, _)| _ = kill_process_group(group, Signal::KILL));
+                ranks.into_iter().for_each(|rank| self.kill_strays_of(rank));
+            }
+            None => {}
+        }
+    }
+
+    /// Under `timeout`, a script's program is not in the group of its rank.
+    fn kill_strays_of(&self, rank: u32) {
+        let launch = env::var_os(LAUNCH).unwrap_or_default();
+        let launch = [LAUNCH.as_bytes(), b"=", launch.as_encoded_bytes()].concat();
+        process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &launch, &self.groups().collect());
+    }
+
+    fn list_of(&self, rank: u32) -> Option<&Superseded> {
+        self.absorber.as_ref().and_then(|it| it.list_of(rank)).or(self.superseded.as_ref())
     }
 
     /// The process groups of the ranks that are not done with.
@@ -339,7 +378,7 @@ impl<'a> Job<'a> {
         }
         let (code, limit) = (process::exit_code(status), self.args.max_restarts);
         // A restart would shut out its replacement in turn. The job has the rank, so the others go on.
-        if self.superseded.as_ref().is_some_and(|list| list.has(rank, restarts)) {
+        if self.list_of(rank).is_some_and(|list| list.has(rank, restarts)) {
             self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
             self.code.get_or_insert(code);
             return;
@@ -351,10 +390,7 @@ impl<'a> Job<'a> {
         } else if restartable && restarts < limit {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
-            // Under `timeout`, the script's program was not in the group that has been killed.
-            let launch = env::var_os(LAUNCH).unwrap_or_default();
-            let launch = [LAUNCH.as_bytes(), b"=", launch.as_encoded_bytes()].concat();
-            process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &launch, &self.groups().collect());
+            self.kill_strays_of(rank);
             if self.start(Incarnation { rank, restarts }) {
                 return;
             }
@@ -398,8 +434,8 @@ impl<'a> Job<'a> {
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
-        command.envs(self.superseded.as_ref().map(Superseded::variable));
-        let local = self.ranks.partition_point(|&lower| lower < rank) as u32;
+        command.envs(self.list_of(rank).map(Superseded::variable));
+        let local = self.ranks.partition_point(|&lower| lower < rank).min(self.ranks.len() - 1) as u32;
         if let Some(hosts) = self.args.hosts {
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
         }

@@ -111,8 +111,9 @@ impl Finding {
 }
 
 impl From<Ended> for Outcome {
-    fn from(Ended { first, last, tag, fault, gathered }: Ended) -> Outcome {
+    fn from(Ended { first, last, tag, fault, gathered, is_checkpoint }: Ended) -> Outcome {
         let outcome = match (&tag, &fault) {
+            _ if is_checkpoint => "checkpointed",
             _ if gathered => "gathered",
             (Some(_), _) => "committed",
             (_, Some(_)) => "failed",

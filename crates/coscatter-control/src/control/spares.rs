@@ -1,7 +1,7 @@
 //! This rank's part in a takeover by a spare.
 
 use super::Control;
-use crate::vacancies::{Offer, Reply};
+use crate::vacancies::{Draining, Offer, Purpose, Reply};
 use coscatter_base::{BlockId, Malformed, Rank};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
@@ -13,7 +13,27 @@ impl Control {
     }
 
     pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer) -> Reply {
+        if let (Purpose::Drain(..), Some(coordinator)) = (&offer.purpose, &self.coordinator) {
+            self.vacancies
+                .drained(coordinator)
+                .for_each(|old| self.directory.tell_of_successor(mail.now, old));
+        }
         self.vacancies.offer(mail, &self.settings, self.coordinator.as_ref(), offer)
+    }
+
+    /// The caller asks whether a drain waits for a checkpoint. Only the leader says so.
+    pub fn wants_checkpoint(&mut self, mail: &Mail) -> bool {
+        self.vacancies.expect_checkpoints();
+        self.coordinator.as_ref().is_some_and(|it| {
+            self.vacancies.draining(mail, it).iter().any(|(_, stage)| *stage == Draining::AwaitsCheckpoint)
+        })
+    }
+
+    /// Whether a drained host's ranks are moving, so that any round that began now would have to be repeated.
+    pub fn holds_calls(&self, mail: &Mail) -> bool {
+        self.coordinator
+            .as_ref()
+            .is_some_and(|it| self.vacancies.draining(mail, it).iter().any(|(_, stage)| stage.is_moving()))
     }
 
     /// `is_settled` says whether this rank has a block on its disk, or knows that nobody has.

@@ -64,12 +64,14 @@ pub struct Ended {
     pub first: Round,
     /// The last of the rounds.
     pub last: Round,
-    /// The caller's tag, if it was a scatter and committed.
+    /// The caller's tag, if it was a scatter or the last checkpoint, and committed.
     pub tag: Option<u64>,
     /// Why it failed, if it did. With neither a tag nor a fault, it was a gather or closed the job.
     pub fault: Option<Fault>,
     /// They were gathers, and committed.
     pub gathered: bool,
+    /// It is the last checkpoint. The log has earlier ones as gathers.
+    pub is_checkpoint: bool,
 }
 
 /// A rank that can be asked in its turn.
@@ -111,18 +113,22 @@ impl Node {
         let (decided, mut all) = (self.commit_state.decided().0, Vec::<Ended>::new());
         for round in (decided.saturating_sub(ROUNDS_SEARCHED)..=decided).rev().map(Round) {
             let outcome = self.commit_state.outcome(round);
-            let gathered = matches!(outcome, Some(Outcome::Gathered(_)));
+            let checkpoint = self.commit_state.checkpoint().filter(|it| it.round == round);
+            let is_checkpoint = checkpoint.is_some();
+            let gathered = matches!(outcome, Some(Outcome::Gathered(_))) && !is_checkpoint;
             let (tag, fault) = match outcome {
                 Some(Outcome::Committed(record)) => (Some(record.spec.tag), None),
                 Some(Outcome::Failed(fault)) => (None, Some(fault)),
-                Some(Outcome::Closed | Outcome::Gathered(_) | Outcome::Checkpointed(_)) => (None, None),
+                Some(Outcome::Closed | Outcome::Gathered(_) | Outcome::Checkpointed(_)) => {
+                    (checkpoint.map(|it| it.tag), None)
+                }
                 None => break,
             };
             match all.last_mut() {
                 Some(newer) if (fault.is_some() && newer.fault == fault) || (gathered && newer.gathered) => {
                     newer.first = round
                 }
-                _ => all.push(Ended { first: round, last: round, tag, fault, gathered }),
+                _ => all.push(Ended { first: round, last: round, tag, fault, gathered, is_checkpoint }),
             }
         }
         all.truncate(OUTCOMES_TOLD);

@@ -64,7 +64,12 @@ impl Nemesis {
             let (machine, room) = (job.net.machines.len() - 1, topology.members(Host(0)).len() as u32);
             Spare {
                 machine,
-                offer: Offer { spare: machine as u64, room, taken: None },
+                offer: Offer {
+                    spare: machine as u64,
+                    room,
+                    taken: None,
+                    purpose: coscatter_control::Purpose::Spare,
+                },
                 started: Vec::new(),
                 until: now,
             }

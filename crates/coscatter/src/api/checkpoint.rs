@@ -1,6 +1,7 @@
 //! Commits the program's own state with its results, and gives it back.
 
 use crate::api::input;
+use crate::api::options::Options;
 use crate::api::scattered::Commit;
 use crate::api::world::World;
 use crate::error::{Error, Result};
@@ -9,7 +10,7 @@ use crate::progress::engine::lacking_bytes;
 use crate::progress::requests::{InCallback, RequestQueue};
 use bytemuck::Pod;
 use bytes::Bytes;
-use coscatter_base::{BlockId, CheckpointRecord, Rank, Round, Stats};
+use coscatter_base::{BlockId, CheckpointRecord, Layout, Op, Rank, Round, Stats};
 use coscatter_core::node::{Answer, Call, CheckpointCall, Request, Ticket};
 use coscatter_core::{CheckpointIndex, Extent};
 use std::collections::VecDeque;
@@ -122,6 +123,23 @@ impl World {
             self.call(Call::Checkpoint(call), deadline)
         })?;
         self.engine.requests.gathered(answer)
+    }
+
+    /// Whether the job wants a checkpoint now, because a host is to be drained. Collective.
+    ///
+    /// It is a short round, and gives all ranks the same answer. Ask at the end of each step.
+    ///
+    /// # Errors
+    /// As for [`scatter`](World::scatter).
+    pub fn wants_checkpoint(&self) -> Result<bool> {
+        let knows = matches!(
+            self.engine.requests.ask(None, Request::WantsCheckpoint)?,
+            Answer::WantsCheckpoint(true)
+        );
+        let told = Vec::from_iter((0..self.job_config.size).filter(|_| knows));
+        let (flags, options) =
+            (Layout::blocks(self.size() as u64, self.size()), Options::new().stored(false));
+        Ok(self.scatter_with(&flags, Op::Or, &told, &told, options)?.touched_count() > 0)
     }
 
     /// The last checkpoint that this rank knows to have committed. Not collective.

@@ -18,7 +18,7 @@ pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
-pub use coscatter_control::{Vacancy, Verdict};
+pub use coscatter_control::{DrainRequest, Draining, Purpose, Vacancy, Verdict};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use line::{Committed, Line, Place};

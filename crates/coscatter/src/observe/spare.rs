@@ -6,14 +6,13 @@ use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::error::{Error, Result};
 use crate::transport::{Absence, offer};
-use coscatter_control::{Offer, Reply, Vacancy, Verdict};
+use coscatter_control::{Offer, Purpose, Reply, Vacancy, Verdict};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-/// How often a spare offers itself, and how often while a rank is missed.
-const GAP: Duration = Duration::from_millis(250);
+/// How often a spare offers itself while a rank is missed.
 const SHORT_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -37,6 +36,9 @@ pub struct Spare {
     /// When any rank last answered, and when one of that epoch did.
     heard_at: Instant,
     epoch_heard_at: Instant,
+    /// Until then an absorber asks all voters. While all is well it asks one at a time, since every host may be one.
+    alert_until: Instant,
+    turn: usize,
 }
 
 impl Spare {
@@ -50,7 +52,7 @@ impl Spare {
         let now = Instant::now();
         Ok(Spare {
             key,
-            offer: Offer { spare, room, taken: None },
+            offer: Offer { spare, room, taken: None, purpose: Purpose::Spare },
             size: config.size,
             seeds: config.seeds.clone(),
             epoch: 0,
@@ -61,7 +63,16 @@ impl Spare {
             ask_at: now,
             heard_at: now,
             epoch_heard_at: now,
+            alert_until: now,
+            turn: spare as u16 as usize,
         })
+    }
+
+    /// The same, for a machine that has ranks already, or for a drain.
+    #[must_use]
+    pub fn with_purpose(mut self, purpose: Purpose) -> Spare {
+        self.offer.purpose = purpose;
+        self
     }
 
     /// Says what it has taken, and so whose lease its offers renew.
@@ -106,13 +117,23 @@ impl Spare {
     }
 
     fn has_lost_epoch(&self) -> bool {
-        self.voters.is_empty() || self.epoch_heard_at.elapsed() > 4 * GAP
+        self.voters.is_empty() || self.epoch_heard_at.elapsed() > 4 * self.offer.gap(self.size)
     }
 
     fn ask(&mut self) -> Result<()> {
-        self.ask_at = Instant::now() + GAP;
+        (self.ask_at, self.turn) = (Instant::now() + self.offer.gap(self.size), self.turn + 1);
+        let is_calm = self.asked.is_empty()
+            && self.refused.is_empty()
+            && self.offer.taken.is_none()
+            && Instant::now() > self.alert_until;
+        let asks_one = matches!(self.offer.purpose, Purpose::Absorb(_)) && is_calm;
+        let voters = self
+            .voters
+            .iter()
+            .enumerate()
+            .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
         let seeds = if self.has_lost_epoch() { &self.seeds[..] } else { &[] };
-        for &address in self.voters.iter().chain(seeds).filter(|&&it| self.asked.insert(it)) {
+        for &address in voters.map(|(_, voter)| voter).chain(seeds).filter(|&&it| self.asked.insert(it)) {
             let (tell, key, its, sent) =
                 (self.exchanges.0.clone(), self.key.clone(), self.offer.clone(), Instant::now());
             std::thread::Builder::new()
@@ -123,7 +144,7 @@ impl Spare {
     }
 
     fn hear(&mut self, Reply { size, epoch, voters, verdict }: Reply, sent: Instant) -> Result<Verdict> {
-        if size as usize != self.size {
+        if size as usize != self.size && !matches!(self.offer.purpose, Purpose::Drain(..)) {
             let problem = format!("the job has {size} ranks, but this spare was told of {}", self.size);
             return Err(Error::bad_setting("COSCATTER_SIZE", problem));
         }
@@ -133,7 +154,12 @@ impl Spare {
             self.refused.retain(|it| voters.contains(it));
             (self.epoch, self.voters, self.epoch_heard_at) = (epoch, voters, self.heard_at);
         }
-        if verdict == Verdict::Undecided {
+        if verdict != Verdict::NoVacancy {
+            self.alert_until = self.heard_at + 4 * self.offer.gap(self.size);
+        }
+        if verdict == Verdict::Polling
+            || (verdict == Verdict::Undecided && self.offer.purpose == Purpose::Spare)
+        {
             self.ask_at = self.ask_at.min(sent + SHORT_GAP);
         }
         Ok(verdict)

@@ -33,6 +33,12 @@ impl Directory {
         }
     }
 
+    /// A process that has been replaced while it ran would otherwise find that out only after a timeout.
+    pub fn tell_of_successor(&mut self, now: Time, old: &MemberInfo) {
+        let successor = Vec::from_iter(self.seats.get(&old.rank).map(|seat| seat.claim(now)));
+        self.post(old, &self.greeting(now, successor));
+    }
+
     /// Some ranks that the job is waiting for before it can begin.
     pub fn missing(&self) -> Vec<Rank> {
         let others: Vec<Rank> =

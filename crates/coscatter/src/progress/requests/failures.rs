@@ -88,6 +88,7 @@ impl RequestQueue {
             | Answer::Values(_)
             | Answer::Record(_)
             | Answer::Lost(_)
+            | Answer::WantsCheckpoint(_)
             | Answer::Unavailable(_) => Error::Internal("an answer does not fit its request".into()),
         }
     }

@@ -20,6 +20,8 @@ use std::path::Path;
 
 /// How many values are held at a time, beside one stored piece.
 const CHUNK_VALUES: u64 = 1 << 16;
+/// Fewer untouched values fill no page of the file, so they are written with their neighbours.
+const LEAST_HOLE_VALUES: u64 = 256;
 
 /// A committed result, with a file for each of its blocks.
 pub struct Export {
@@ -111,11 +113,17 @@ impl Export {
             piece.insert(offset, width, &run)?;
             let (mut at, end) = (offset, offset + width);
             while at < end {
+                let mut until = end;
                 // A hole in the file reads as zeros.
                 if spec.fill == 0 && !spec.op.takes_pairs() {
-                    at = run.next_place(at - offset).map_or(end, |place| offset + place);
+                    let next = |at: u64| run.next_place(at - offset).map(|place| offset + place);
+                    let Some(first) = next(at) else { break };
+                    let is_hole = |&start: &u64| next(start).is_none_or(|it| it >= start + LEAST_HOLE_VALUES);
+                    let mut starts =
+                        (first..end.min(first + CHUNK_VALUES)).step_by(LEAST_HOLE_VALUES as usize);
+                    (at, until) = (first, starts.find(is_hole).unwrap_or(end));
                 }
-                let mut chunk = Vec::from_iter(at..end.min(at + CHUNK_VALUES));
+                let mut chunk = Vec::from_iter(at..until.min(at + CHUNK_VALUES));
                 if !piece.look_up(&mut chunk) {
                     return Err(block::damaged().into());
                 }

@@ -13,14 +13,21 @@
 //! Invariant: no voter records a lease that has a rank or a holder among the ranks of another. Any two majorities share
 //! a voter, so an owner and its partner are never both given away, whoever leads.
 
+mod drains;
+mod takers;
+
+pub use drains::{DrainRequest, Draining};
+
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::codec::decode;
-use coscatter_base::{BlockId, Bug, Durability, Malformed, Rank, Roster, Settings, Time};
+use coscatter_base::{BlockId, Bug, Durability, Malformed, MemberInfo, Rank, Roster, Settings, Time};
 use coscatter_channel::{Mail, PING_WAIT, Topic};
+use drains::Drains;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
+use takers::Takers;
 
 /// A lease lasts for a timeout and this, so that it outlives a pause which fails no round, and an election.
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
@@ -41,6 +48,19 @@ pub struct Offer {
     pub room: u32,
     /// What it has been granted, if it wants to renew that.
     pub taken: Option<Vacancy>,
+    /// Who speaks.
+    pub purpose: Purpose,
+}
+
+/// Why an [`Offer`] is made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// An idle machine would take a whole host.
+    Spare,
+    /// The machine of this rank would take a share of one.
+    Absorb(Rank),
+    /// The user wants a host taken over.
+    Drain(DrainRequest),
 }
 
 /// Ranks that need new processes. It says nothing of what those run.
@@ -48,8 +68,8 @@ pub struct Offer {
 pub struct Vacancy {
     /// In ascending order.
     pub ranks: Vec<Rank>,
-    /// The store that the first had. The vacancy is filled once an epoch has begun with another.
-    store: u64,
+    /// The stores that they had. The vacancy is filled once an epoch has begun with none of these.
+    stores: Vec<u64>,
 }
 
 /// What a rank says to an [`Offer`].
@@ -82,6 +102,10 @@ pub enum Verdict {
     Bare,
     /// The job has closed.
     Closed,
+    /// The voters are being asked about this absorber, so it should come again soon.
+    Polling,
+    /// To a drain.
+    Draining(Draining),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +154,8 @@ pub(crate) struct Vacancies {
     polls: BTreeMap<u64, Poll>,
     grants: BTreeMap<u64, Grant>,
     polled: u64,
+    takers: Takers,
+    drains: Drains,
 }
 
 fn lease_time(settings: &Settings) -> Duration {
@@ -140,21 +166,22 @@ impl Vacancy {
     fn is_open(&self, roster: &Roster) -> bool {
         let members = roster.member_infos();
         self.ranks.iter().all(|rank| rank.index() < members.len())
-            && self.ranks.first().is_some_and(|first| members[first.index()].store == self.store)
+            && self.ranks.iter().zip(&self.stores).any(|(rank, &store)| members[rank.index()].store == store)
     }
 }
 
-/// Whether this rank has given up one of `ranks`, and none of the others answers. It pings those that owe no answer.
+/// Whether this rank has given up one of `ranks`, unless another of their host `is_given_up`, and none of the others answers.
+/// It pings those that owe no answer.
 ///
 /// Only a host's first rank is watched, and a whole timeout more for the others would double the wait.
-fn misses(mail: &mut Mail, ranks: &[Rank]) -> bool {
+fn misses(mail: &mut Mail, ranks: &[Rank], is_given_up: bool) -> bool {
     for &rank in ranks {
         if mail.channels.idle_since(rank).is_some_and(|since| mail.now >= since + REPEAT_GAP) {
             mail.offer(rank, Topic::Vacancies, &(0u64, 0u64, Message::Ping));
         }
     }
     let is_suspect = |rank: &Rank| mail.channels.suspects().contains(rank);
-    ranks.iter().any(is_suspect)
+    (is_given_up || ranks.iter().any(is_suspect))
         && ranks.iter().all(|it| is_suspect(it) || mail.channels.fails_to_answer(mail.now, *it, PING_WAIT))
 }
 
@@ -191,8 +218,17 @@ impl Vacancies {
         let verdict = match coordinator {
             _ if settings.job_config.durability == Durability::Bare => Verdict::Bare,
             Some(it) if it.commit_state.is_closed() => Verdict::Closed,
+            Some(it) if let Purpose::Drain(request) = &offer.purpose => {
+                match self.drains.hear(mail.now, it, &self.takers, request) {
+                    // Only the leader hears of room.
+                    Draining::AwaitsSpare if it.leader() != Some(mail.me) => Verdict::Undecided,
+                    stage => Verdict::Draining(stage),
+                }
+            }
             Some(it) if it.leader() == Some(mail.me) => self.lead(mail, settings, it, offer),
-            Some(it) if !it.missed(mail).is_empty() => Verdict::Undecided,
+            Some(it) if !it.missed(mail).is_empty() || !self.draining(mail, it).is_empty() => {
+                Verdict::Undecided
+            }
             _ => Verdict::NoVacancy,
         };
         let voters = |it: &Coordinator| {
@@ -201,6 +237,31 @@ impl Vacancies {
         };
         let (epoch, voters) = coordinator.map(voters).unwrap_or_default();
         Reply { size: settings.job_config.size, epoch, voters, verdict }
+    }
+
+    pub fn draining(&self, mail: &Mail, coordinator: &Coordinator) -> Vec<(Vec<Rank>, Draining)> {
+        self.drains.hosts(mail.now, coordinator, &self.takers)
+    }
+
+    pub fn drained<'a>(&'a self, coordinator: &'a Coordinator) -> impl Iterator<Item = &'a MemberInfo> {
+        self.drains.replaced(coordinator)
+    }
+
+    pub fn expect_checkpoints(&mut self) {
+        self.drains.has_caller_asked = true;
+    }
+
+    /// Whether this rank misses the hosts of all `ranks`, or has been asked to drain them.
+    ///
+    /// Their ranks that others than this `spare` have leased may answer, from their new machines.
+    fn are_vacant(&self, mail: &mut Mail, coordinator: &Coordinator, spare: u64, ranks: &[Rank]) -> bool {
+        let (topology, leased) = (coordinator.roster.topology(), self.leased(spare));
+        let hosts = BTreeSet::from_iter(ranks.iter().map(|&rank| topology.host(rank)));
+        hosts.into_iter().map(|host| topology.members(host)).all(|members| {
+            let rest = Vec::from_iter(members.iter().copied().filter(|it| !leased.contains(it)));
+            self.draining(mail, coordinator).iter().any(|it| it.0.contains(&members[0]))
+                || misses(mail, &rest, rest.len() < members.len())
+        })
     }
 
     fn expire(&mut self, now: Time, roster: &Roster) {
@@ -223,6 +284,7 @@ impl Vacancies {
         offer: &Offer,
     ) -> Verdict {
         let (spare, now) = (offer.spare, mail.now);
+        self.takers.hear(now, offer, coordinator.roster.topology().size());
         let in_vain = self.polls.get(&spare).filter(|poll| now >= poll.began + POLL_LIFE);
         let unheld = in_vain.and_then(|poll| poll.unheld.keys().next().copied());
         self.expire(now, &coordinator.roster);
@@ -244,7 +306,7 @@ impl Vacancies {
             }
             poll.send(mail, spare, coordinator);
         }
-        Verdict::Undecided
+        if offer.purpose == Purpose::Spare { Verdict::Undecided } else { Verdict::Polling }
     }
 
     fn begin_poll(
@@ -254,15 +316,15 @@ impl Vacancies {
         offer: &Offer,
     ) -> Result<Poll, Verdict> {
         let (roster, mut gone) = (&coordinator.roster, self.leased(offer.spare));
-        let mut missed = mail.channels.suspects().clone();
-        missed.extend(coordinator.missed(mail));
-        missed.retain(|rank| rank.index() < roster.member_infos().len());
+
         let vacancy = match &offer.taken {
             Some(taken) if taken.is_open(roster) => taken.clone(),
             Some(_) => return Err(Verdict::NoVacancy),
-            None => self.find(mail, roster, &missed - &gone, offer.room)?,
+            None => self.find(mail, coordinator, offer)?,
         };
-        gone.extend(&vacancy.ranks);
+        gone.extend(
+            vacancy.ranks.iter().flat_map(|&it| roster.topology().members(roster.topology().host(it))),
+        );
         let holders = |owner: Rank| {
             let extra =
                 coordinator.epoch_config.extra_replicas.iter().filter(|it| it.0 == owner).map(|it| it.1);
@@ -281,25 +343,48 @@ impl Vacancies {
         })
     }
 
-    /// A whole host among those of the `missed` ranks, for which no other spare is in line. A machine can count as several
-    /// hosts, so others of the same name go with it as far as there is `room`.
+    /// Ranks of lost or drained hosts, for which nobody else is in line. An absorber gets its share of them.
+    ///
+    /// A spare gets a whole host. A machine can count as several, so others of the same name go with it as far as there is room.
     fn find(
-        &self,
+        &mut self,
         mail: &mut Mail,
-        roster: &Roster,
-        missed: BTreeSet<Rank>,
-        room: u32,
+        coordinator: &Coordinator,
+        offer: &Offer,
     ) -> Result<Vacancy, Verdict> {
-        let (topology, member) = (roster.topology(), |rank: Rank| &roster.member_infos()[rank.index()]);
-        let polled = || {
-            self.polls.values().map(|it| &it.lease.vacancy).chain(self.grants.values().map(|it| &it.vacancy))
-        };
-        let missed = missed.into_iter().filter(|rank| !polled().any(|it| it.ranks.contains(rank)));
-        let hosts = BTreeSet::from_iter(missed.map(|rank| topology.host(rank)));
-        let mut verdict = if hosts.is_empty() { Verdict::NoVacancy } else { Verdict::Undecided };
+        let (topology, member) =
+            (coordinator.roster.topology(), |rank: Rank| &coordinator.roster.member_infos()[rank.index()]);
+        let mut missed = mail.channels.suspects().clone();
+        missed.extend(coordinator.missed(mail));
+        let drains = self.draining(mail, coordinator);
+        let mut verdict =
+            if missed.is_empty() && drains.is_empty() { Verdict::NoVacancy } else { Verdict::Undecided };
+        let mut taken = self.leased(offer.spare);
+        let polled =
+            self.polls.values().map(|it| &it.lease.vacancy).chain(self.grants.values().map(|it| &it.vacancy));
+        taken.extend(polled.flat_map(|it| &it.ranks));
+        // Only while no other host is away, or the two could have most voters.
+        let drained = drains
+            .into_iter()
+            .filter_map(|(ranks, stage)| stage.is_moving().then_some(ranks))
+            .find(|ranks| missed.iter().chain(&taken).all(|it| ranks.contains(it)));
+        missed.extend(drained.unwrap_or_default());
+        let hosts = BTreeSet::from_iter(
+            missed.into_iter().filter(|it| it.index() < topology.size()).map(|it| topology.host(it)),
+        );
+        let mut hosts = Vec::from_iter(hosts.into_iter().map(|host| topology.members(host).to_vec()));
+        hosts.retain(|members| self.are_vacant(mail, coordinator, offer.spare, members));
+
+        let gone = hosts.concat();
+        hosts.iter_mut().for_each(|members| members.retain(|it| !taken.contains(it)));
         let mut ranks: Vec<Rank> = Vec::new();
-        for members in hosts.into_iter().map(|host| topology.members(host)).filter(|it| misses(mail, it)) {
-            if ranks.len() + members.len() > room as usize {
+        if offer.purpose != Purpose::Spare {
+            let busy = BTreeSet::from_iter(self.polls.keys().chain(self.grants.keys()).copied());
+            ranks = std::mem::take(&mut hosts).concat();
+            ranks.truncate(self.takers.share((mail.now, topology), offer, ranks.len(), (&gone, &busy))?);
+        }
+        for members in hosts.into_iter().filter(|it| !it.is_empty()) {
+            if ranks.len() + members.len() > offer.room as usize {
                 verdict = Verdict::NoRoom(members.len() as u32);
             } else if ranks
                 .first()
@@ -309,8 +394,8 @@ impl Vacancies {
             }
         }
         ranks.sort();
-        let store = member(*ranks.first().ok_or(verdict)?).store;
-        Ok(Vacancy { ranks, store })
+        let stores = ranks.iter().map(|&rank| member(rank).store).collect();
+        if ranks.is_empty() { Err(verdict) } else { Ok(Vacancy { ranks, stores }) }
     }
 
     /// `is_settled` says whether this rank has a block on its disk, or knows that nobody has.
@@ -323,6 +408,15 @@ impl Vacancies {
     ) -> Result<(), Malformed> {
         let (spare, number, message): (u64, u64, Message) = decode(bytes)?;
         coordinator.into_iter().for_each(|it| self.expire(mail.now, &it.roster));
+        // Hosts that fell silent together wake one after the other. When the first answers, the channels give the rest time.
+        if let (Message::Holds(_) | Message::Recorded, Some(coordinator), Some(poll)) =
+            (&message, coordinator, self.polls.get(&spare))
+            && poll.number == number
+            && !poll.is_renewal
+            && !self.are_vacant(mail, coordinator, spare, &poll.lease.vacancy.ranks)
+        {
+            self.polls.remove(&spare);
+        }
         let poll = self.polls.get_mut(&spare).filter(|poll| poll.number == number);
         match (message, coordinator, poll) {
             // A rank that has restarted on its disk answers too, though it can't join before the vacancy is filled.
@@ -332,12 +426,7 @@ impl Vacancies {
                 });
                 mail.offer(from, Topic::Vacancies, &(spare, number, Message::Holds(owners)));
             }
-            // Hosts that fell silent together wake one after the other. When the first answers, the channels give the rest time.
-            (Message::Holds(_) | Message::Recorded, _, Some(poll))
-                if !poll.is_renewal && !misses(mail, &poll.lease.vacancy.ranks) =>
-            {
-                self.polls.remove(&spare);
-            }
+
             (Message::Holds(owners), Some(coordinator), Some(poll)) => {
                 let before = poll.unheld.len();
                 poll.unheld.retain(|owner, holders| !(owners.contains(owner) && holders.contains(&from)));
@@ -351,7 +440,7 @@ impl Vacancies {
                 if lease.vacancy.is_open(&coordinator.roster)
                     && (self.leases.len() < MAX_SPARES || self.leases.contains_key(&spare))
                     && !ranks.iter().chain(&lease.holders).any(|rank| leased.contains(rank))
-                    && (is_renewal || misses(mail, ranks))
+                    && (is_renewal || self.are_vacant(mail, coordinator, spare, ranks))
                 {
                     self.leases.insert(spare, (lease, mail.now + lease_time(settings)));
                     mail.offer(from, Topic::Vacancies, &(spare, number, Message::Recorded));

@@ -1,0 +1,176 @@
+"""Tidewater leaves a host or loses one, whose ranks go to a spare or are absorbed by the other hosts."""
+
+import collections
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from tools import HANG_SECONDS, digests, run
+
+PORTS = itertools.count(7900)
+STEPS = 60
+
+
+def wait(is_so, what):
+    until = time.monotonic() + 2 * HANG_SECONDS
+    while not is_so():
+        assert time.monotonic() < until, f"never happened: {what}"
+        time.sleep(0.005)
+
+
+class Cluster:
+    """Machines m0, m1 and so on, each with two ranks and a store. The first has the only seed, and five vote."""
+
+    def __init__(self, folder, tidewater):
+        self.folder, self.commands, self.machines = folder, {}, 0
+        self.storm = [tidewater, "--width=96", "--particles=20000", f"--steps={STEPS}"]
+        # A loopback address that no other test has.
+        self.seed = socket.inet_ntoa((0x7F40_0000 | os.getpid()).to_bytes(4, "big")), next(PORTS)
+        run("coscatter", "key", folder / "key")
+
+    def spawn(self, name, *arguments):
+        settings = dict(HOST=name, BUDGET="16MiB", RECORD="record", TIMEOUT="300s", KEY_FILE="key")
+        settings["SEEDS"] = "{}:{}".format(*self.seed)
+        environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
+        with open(self.folder / f"{name}.log", "w") as log:
+            pipes = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=self.folder)
+            self.commands[name] = subprocess.Popen(["coscatter", *arguments], env=environment, **pipes)
+
+    def add(self, *options):
+        name, self.machines = f"m{self.machines}", self.machines + 1
+        # A spare's second rank is slow to start, so the job could go on with only the first.
+        delay = "sleep $((COSCATTER_RANK % 2 * 5));" if "--spare" in options else ""
+        program = [
+            "sh",
+            "-c",
+            delay + 'echo $$ >pid-$COSCATTER_RANK; exec "$@"',
+            "-",
+            *self.storm,
+            self.every,
+        ]
+        self.spawn(name, "run", "-n2", f"--nodes={self.hosts}", f"--store={name}", *options, "--", *program)
+
+    def start(self, *options, hosts=6, every=1000):
+        """Returns with the job paused after some steps."""
+        self.hosts, self.every = hosts, f"--checkpoint-every={every}"
+        for host in range(hosts):
+            self.add(f"--node={host}", *options)
+            wait(self.has_seed, "the seed listens")
+        self.pause_at("m0", "step ")
+
+    def has_seed(self):
+        with socket.socket() as caller:
+            return caller.connect_ex(self.seed) == 0
+
+    def signal(self, rank, number):
+        os.kill(int((self.folder / f"pid-{rank}").read_text()), number)
+
+    def pause_at(self, name, words):
+        self.hear(name, words)
+        self.signal(3, signal.SIGSTOP)
+
+    def go_on(self):
+        self.signal(3, signal.SIGCONT)
+
+    def said(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def hear(self, name, words):
+        wait(lambda: self.commands[name].poll() is not None or words in self.said(name), words)
+        assert words in self.said(name)
+
+    def code(self, name):
+        wait(lambda: self.commands[name].poll() is not None, f"{name} ends")
+        return self.commands[name].returncode
+
+    def destroy(self, name, ranks):
+        for rank in ranks:
+            self.signal(rank, signal.SIGKILL)
+        self.code(name)
+        shutil.rmtree(self.folder / name)
+
+    def taken(self):
+        found = {name: re.findall(r"taking over ranks? (.*) from", self.said(name)) for name in self.commands}
+        return {name: [int(it) for it in re.findall(r"\d+", str(all))] for name, all in found.items() if all}
+
+    def finish(self, *gone):
+        """Gives the number of steps that were repeated."""
+        assert {name for name in self.commands if self.code(name) != 0} == set(gone)
+        assert digests("".join(map(self.said, self.commands))) == digests(run(*self.storm))
+        [record] = (self.folder / "record").glob("*.3.*.jsonl")
+        commits = [json.loads(line).get("committed") for line in record.read_text().splitlines()]
+        masses = collections.Counter(it["tag"] for it in commits if it and it["ty"] == "F64")
+        assert len(masses) == STEPS
+        return masses.total() - STEPS
+
+
+@pytest.fixture
+def cluster(programs, tmp_path):
+    cluster = Cluster(tmp_path, programs / "tidewater")
+    yield cluster
+    for name, command in cluster.commands.items():
+        command.kill()
+        command.wait()
+        print(f"{name}:\n{cluster.said(name)}")
+
+
+@pytest.mark.parametrize("host, ranks", [("m5", [10, 11]), ("m0", [0, 1])])
+def test_a_drain_waits_for_a_spare_has_a_checkpoint_taken_and_repeats_no_step(cluster, host, ranks):
+    cluster.start()
+    cluster.spawn("drain", "drain", host)
+    cluster.hear("drain", "waiting for a spare")
+    cluster.go_on()
+    cluster.pause_at("m0", f"{STEPS // 2} of")
+    cluster.add("--spare")
+    cluster.hear("drain", "next checkpoint")
+    assert cluster.taken() == {}
+    cluster.go_on()
+    assert cluster.finish(host) == 0 and cluster.taken() == {"m6": ranks}
+    assert f"has left {host}" in cluster.said("drain") and cluster.said(host).count("shut out") == 2
+
+
+def test_a_drained_host_is_absorbed_by_two_others(cluster):
+    cluster.start("--absorb")
+    cluster.spawn("drain", "drain", "m2")
+    cluster.hear("drain", "next checkpoint")
+    cluster.go_on()
+    assert cluster.finish("m2") == 0 and sorted(cluster.taken().values()) == [[4], [5]]
+
+
+def test_a_drain_that_waits_for_no_checkpoint_repeats_the_steps_since_the_last(cluster):
+    cluster.start()
+    cluster.add("--spare")
+    cluster.spawn("drain", "drain", "--now", "m4")
+    cluster.hear("m6", "taking over")
+    cluster.go_on()
+    assert cluster.finish("m4") >= STEPS // 10
+
+
+def test_a_drain_of_an_unknown_host_or_of_half_of_the_voters_is_refused(cluster):
+    cluster.start(hosts=2)
+    for name, host, words in [("unknown", "m9", "no host `m9`"), ("half", "m1", "half of the job's voters")]:
+        cluster.spawn(name, "drain", host)
+        cluster.hear(name, words)
+    cluster.go_on()
+    assert cluster.finish("unknown", "half") == 0
+
+
+def test_lost_hosts_are_absorbed_by_those_with_the_fewest_ranks(cluster):
+    cluster.start("--absorb", hosts=7, every=4)
+    cluster.destroy("m6", [12, 13])
+    cluster.go_on()
+    cluster.pause_at("m0", f"{STEPS // 2} of")
+    first = cluster.taken()
+    assert sorted(first.values()) == [[12], [13]]
+    host = next(it for it in (0, 2, 3) if f"m{it}" not in first)
+    cluster.destroy(f"m{host}", [2 * host, 2 * host + 1])
+    cluster.go_on()
+    assert cluster.finish("m6", f"m{host}") <= 8
+    assert sorted(cluster.taken().values()) == [[2 * host], [2 * host + 1], [12], [13]]
