@@ -59,9 +59,16 @@ impl World {
     /// This rank's block in `layout`, of a round that was `stored` with another of the same shape.
     pub(super) fn redistributed(&self, record: &Record, stored: &Layout, layout: &Layout) -> Result<Block> {
         let own = Vec::from_iter(layout.boxes_of(self.rank()).map(|its| Cuboid::new(&its)));
-        let meets_own = |its: Cuboid| own.iter().any(|own| own.intersection(&its).volume() > 0);
-        let overlaps = |&owner: &usize| stored.boxes_of(owner).any(|its| meets_own(Cuboid::new(&its)));
-        let mut owners = Vec::from_iter((0..stored.ranks()).filter(overlaps));
+        let in_own = |its: Cuboid| own.iter().map(|own| own.intersection(&its).volume()).sum::<u64>();
+        let shared =
+            |&owner: &usize| stored.boxes_of(owner).map(|its| in_own(Cuboid::new(&its))).sum::<u64>();
+        let mut owners = Vec::from_iter((0..stored.ranks()).filter(|owner| shared(owner) > 0));
+        if owners.iter().map(shared).sum::<u64>() != own.iter().map(Cuboid::volume).sum::<u64>() {
+            let round = record.round;
+            return Err(Error::Usage(format!(
+                "cannot open round {round}: its grid has a gap where this rank has cells"
+            )));
+        }
         // An empty box needs only the first index, which follows a block's values.
         owners.extend(owners.is_empty().then(|| self.rank() % stored.ranks()));
         let (mut values, mut first_index) = (Vec::new(), None);

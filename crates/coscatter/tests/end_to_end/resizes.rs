@@ -249,3 +249,20 @@ fn a_round_that_is_opened_with_another_layout_equals_a_scatter_into_that() {
         });
     }
 }
+
+#[test]
+fn a_grid_with_gaps_opens_with_other_boxes_but_not_with_other_gaps() {
+    let layout = |by_rank: &[&[std::ops::Range<u64>]]| {
+        let boxes = by_rank.iter().map(|all| all.iter().map(|rows| [rows.clone(), 0..2]));
+        Layout::from_boxes([8, 2], boxes, Order::C, true).unwrap()
+    };
+    let machines = Machines(tempdir().unwrap());
+    machines.run("aa", false, |world| {
+        world.scatter(&layout(&[&[5..6, 0..1], &[]]), Sum, &[5, 1, 0, 0], &[1, 2]).unwrap();
+    });
+    machines.run("a", true, |world| {
+        let open = |boxes| world.open::<i32>(world.kept()[0].round, &layout(&[boxes]));
+        assert_eq!(open(&[0..1, 5..6]).unwrap().local(), [4, 0, 0, 2]);
+        assert!(open(&[0..1, 4..5]).unwrap_err().to_string().contains("has a gap"));
+    });
+}
