@@ -55,6 +55,8 @@ class Cluster:
             *self.storm,
             self.every,
         ]
+        # Each rank of a drained host must stop by itself, and not be ended by its launcher.
+        options += ("--grace=1h",)
         self.spawn(name, "run", "-n2", f"--nodes={self.hosts}", f"--store={name}", *options, "--", *program)
 
     def start(self, *options, hosts=6, every=1000):
