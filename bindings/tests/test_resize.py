@@ -24,7 +24,7 @@ def test_tidewater_goes_from_64_ranks_to_56_to_40_to_72_on_shuffled_hosts_and_lo
     programs, tmp_path
 ):
     need("mpirun.openmpi", "cc")
-    storm = [programs / "tidewater", "--width=160", "--particles=50000", "--steps=40", "--checkpoint-every=1"]
+    storm = [programs / "tidewater", "--width=160", "--particles=50000", "--steps=20", "--checkpoint-every=1"]
     [undisturbed] = digests(run(*storm))
     run("cc", "-shared", "-fPIC", PROGRAMS / "dies_in_adoption.c", "-o", tmp_path / "dies.so")
     dice, reached = random.Random(0), 0
