@@ -57,3 +57,6 @@ and the replay was left as it is. By `perf` a rank adds for 0.17 ms, and copies 
 
 - **"A rank that gives up after its values have left can still commit."** Not until every rank has called. The first test of `resume` waited for that for ever. It now steers its deadline to the time between its vote and the outcome.
 - **"A layout's components should bind its fields."** The first example wanted one halo for three components and for six.
+- **"The lattice needs nothing more for gaps than an empty list."** A patch that meets one box named it unchecked. Where planes are rounded or thinned, a write into a gap went to another cell. The simulator's
+  writes avoid gaps and our tests had small grids, so only the outside check saw it.
+- **"An accumulation can hold whatever a scatter can."** A scatter finishes a band of sweeps at a time, and an accumulation none until its end. Sums of terms 2^200 apart on a block of a million values did not fit 16 MiB.
