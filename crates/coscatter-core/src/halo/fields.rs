@@ -161,7 +161,9 @@ impl<'a> Fields<'a> {
 
     pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
         let arrays = shape.arrays.len();
-        let parts = (arrays > 1).then(|| shape.split(all)).flatten();
+        // Where all arrays are empty, each would pass for a whole field.
+        let has_cells = shape.arrays.iter().any(|(extents, _)| !extents.contains(&0));
+        let parts = (arrays > 1 && has_cells).then(|| shape.split(all)).flatten();
         let all = parts.as_deref().unwrap_or(all);
         let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
         if !all.len().is_multiple_of(arrays) {
