@@ -1,5 +1,7 @@
 # Sharing a link
 
+This throttle has since been [replaced](one-window.md).
+
 **Decision.** The delay-based throttle stays, with one more rule: once all frames to a peer have waited for over 60 ms for a second, they go in pairs,
 and the window grows while the receiver finds that the job has under 60% of the pairs' rate (`share.rs`).
 A smaller throttle that was built around that rule alone lost on the scale model, and is kept in the history as d6e3724c to 275b4b88.

@@ -13,6 +13,9 @@ const QUEUE_S: f64 = 0.045;
 /// That counts again for each such rate, up to so many times. There a tighter rule would take busy cores for queues.
 const AMPLE_BYTES_PER_S: f64 = 4.5e6;
 const MOST_QUEUES: f64 = 3.0;
+/// A host that takes in this much may be starved of cores, so that all its frames are late. Fragments would only add to its work.
+pub(super) const TAXING_BYTES_PER_S: f64 = 12.5e6;
+const TAXED_QUEUE_S: f64 = 0.25;
 /// A queue stands once all frames have been late for so long.
 const STANDING: Duration = Duration::from_millis(50);
 
@@ -23,6 +26,7 @@ pub(super) fn allowed_s(bytes_per_s: f64) -> f64 {
 
 #[derive(Default)]
 pub(super) struct Inlet {
+    pub ranks_on_host: f64,
     /// When the last bulk came, and the rate then.
     at: Time,
     bytes_per_s: f64,
@@ -45,7 +49,8 @@ impl Inlet {
 
     pub fn add(&mut self, now: Time, from: Option<Host>, bytes: usize, wait: Duration) {
         (self.bytes_per_s, self.at) = (self.bytes_per_s(now) + bytes as f64 / SPAN_S, now);
-        let is_late = wait.as_secs_f64() > allowed_s(self.bytes_per_s);
+        let is_taxed = self.bytes_per_s * self.ranks_on_host >= TAXING_BYTES_PER_S;
+        let is_late = wait.as_secs_f64() > if is_taxed { TAXED_QUEUE_S } else { allowed_s(self.bytes_per_s) };
         let earlier = std::mem::replace(&mut self.queued_from, from.filter(|_| is_late));
         if earlier.zip(self.queued_from).is_some_and(|(one, other)| one != other) {
             self.busy_until = now + wait;

@@ -3,6 +3,7 @@
 //! A frame that has arrived shows that all earlier ones have left, whomever they were for. So a peer that answers late, or never,
 //! holds up no other.
 
+use super::inlet::TAXING_BYTES_PER_S;
 use super::window::{MOST_BACK_S, PACKET_BYTES, Trip, Usage, Window};
 use coscatter_base::{Host, Time};
 use std::time::Duration;
@@ -163,8 +164,10 @@ impl Outlet {
             self.witnesses = None;
             self.window.review(now, HARMLESS_S);
         }
-        self.window.bytes =
-            self.window.bytes.max((KEPT_PACE * inflow_per_s * (self.back_s + allowed_s)) as usize);
+        // On a host that is starved of cores, frames also wait on their way out, though its link has room.
+        let is_taxed = inflow_per_s * self.ranks_on_host >= TAXING_BYTES_PER_S;
+        let trip_s = (self.back_s + allowed_s).max(if is_taxed { self.took_s } else { 0.0 });
+        self.window.bytes = self.window.bytes.max((KEPT_PACE * inflow_per_s * trip_s) as usize);
     }
 
     /// A link is fast if no queue forms on it, however little this rank's core gives it.

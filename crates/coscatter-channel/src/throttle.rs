@@ -78,6 +78,7 @@ impl Throttle {
         self.first_peer_bytes = (FIRST_BYTES / ranks).max(PACKET_BYTES);
         self.spare_bytes = (HOST_SPARE_BYTES / ranks_on_host).max(RANK_SPARE_BYTES);
         self.outlet.share_link(ranks_on_host);
+        self.inlet.ranks_on_host = ranks_on_host as f64;
     }
 
     fn window_bytes(&self) -> usize {

@@ -2,6 +2,7 @@
 
 mod fragments;
 mod hedges;
+mod queues;
 mod stalls;
 
 use super::throttle::MAX_STRANGERS;
