@@ -29,3 +29,33 @@ The floor is 23.8 s, and the bytes need 22.1.
 Since then the plan is made from a scan of the indices, hosts trade in pairs, and the throttle has been rewritten. The scale model can't judge these: its 250 hosts keep all 32 cores busy.
 Among 256 real hosts a turn is a quarter as long as among 64, and some host is always short of cores, which could hold up all its partners.
 We run the schedule with each throttle and 0.1 in turn, then short rounds, and then destroy a machine while a spare waits.
+
+**Answer: the median host keeps to 1.1 floors, and the step waits for the host that has lost most of its cores.** `storm --writes 4e7 --cells 2e9`, with a floor of 28.3 s.
+The jobs are in the order in which they ran. Both new builds had the scan and the schedule, and were merged by hand from work in progress. Equal steps had equal digests, and no cell was wrong.
+
+| job | steps over the floor | resends | the median host's core-seconds | the most that a host lost to its hypervisor |
+|---|---|---|---|---|
+| new throttle | 1.66, 2.16, 1.73 | 152, 129, 0 | 55, 55, 50 | 29, 78, 49 |
+| old throttle | 1.48, 1.34 | 0, 0 | 47, 44 | 28, 23 |
+| 0.1 | 1.78, 1.58 | 0, 0 | 69, 61 | 22, 23 |
+| new throttle | 1.94, 1.30 | 2, 0 | 54, 46 | 53, 23 |
+| old throttle | 1.50, 1.45 | 0, 0 | 49, 47 | 32, 30 |
+| new throttle, a machine destroyed in its second step | 1.71, 1.34 | 15, 103 | | |
+
+- The new throttle fills the median link, where the old one leaves 9%. But 3 to 6% of its bytes are dropped, and a starved host falls further behind. Its steps also met worse losses of cores, so these runs don't separate the two causes.
+- A starved host went on receiving 90% of its link while its pass crawled, and sent under 20% for 3 to 6 s. Its cores were busy to the end, so a better order of work gains little. It has to merge less.
+  Where the same host stayed slow, its weight brought it in at about 1.15.
+- Of a usual host's 45 core-seconds, 21 were ours, 7 the kernel's on our behalf, and 12 the tunnel's. Turns of 128 kB raised the packets from 36 to 43-52 a MB.
+- In a first step all links run at under half for 4.5 s, with all cores busy. We suspect page faults, and did not prove it.
+- Storm with 4e5 writes took 4.47, 4.98, 3.81, 4.18 and 4.47 floors with the new throttle, and 6.62, 3.49, 4.62, 4.22 and 4.42 with the old. That is no better than 0.1's 4.5 on other machines.
+- With 1,000 writes the median was 0.25 s (0.19 to 0.36). With counts sent beside the entries it was 0.33 (0.25 to 0.46), though that saves three hops. Those two builds differed in more than that.
+- **The spare worked.** All 2,040 survivors had the refusal 10 to 13 s after the machine was destroyed, and the spare's ranks were members 1.4 s later. The next commit came after 20 to 22 s, and the retry began after 30 to 33, where the aim is 25.
+  Before that commit the new ranks allocate 4 GB and fetch their blocks, and after it the benchmark takes 10 s to read back and to make its input. The retry had the undisturbed digest.
+- A first try of that test was spoilt by our script: the spare started too soon, and ended with the job before.
+
+Before this, 1,000 hosts of two ranks ran as processes on one machine of 32 cores. Their first step began after 22 s, and tiny rounds were right. With 1e6 writes a rank, two million sockets and the ranks' buffers outgrew its 128 GiB.
+
+## Third question: which rules spare a starved host?
+
+On one machine the kernel's work for a host's packets runs on any core, so receiving costs a starved host nothing. We take 45% of the cores of two among 64 real hosts,
+and race the old throttle, the new one with more room for such a host, and that with only one open turn for a host that is behind. Then the winner and 0.1 run undisturbed, in turn.
