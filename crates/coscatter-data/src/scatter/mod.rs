@@ -269,6 +269,9 @@ impl Exchange {
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
         let mut worked = tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
+        if self.is_holding_up() {
+            return Ok(true);
+        }
 
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
@@ -285,7 +288,9 @@ impl Exchange {
                 .try_for_each(|(position, table)| merger.adopt(context, position, table))?;
         }
         // A table that is opened before the plan needs room for any values, for which spare ones would be freed.
-        if (context.is_planned || self.source.is_early) && !self.source.has_own_tables() {
+        // Without a plan a round is a chain of messages, and merging fills the wait once this host's have left.
+        let has_time = self.source.is_early && !worked && inboxes[Stage::Merger].has_heard_all();
+        if (context.is_planned || has_time) && !self.source.has_own_tables() {
             let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
@@ -306,6 +311,11 @@ impl Exchange {
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
         Ok(self.read_own_messages()? || worked)
+    }
+
+    /// Whether a round that started early has word for other ranks, which should leave before anything more is done.
+    fn is_holding_up(&self) -> bool {
+        self.source.is_early && self.routed.outbox.has_prompt()
     }
 
     fn read_own_messages(&mut self) -> Result<bool, ExchangeError> {

@@ -80,6 +80,8 @@ impl FreeLists {
         let chunk = (*head)?;
         // SAFETY: `push` has written the link.
         (*head, *bytes) = (unsafe { chunk.cast::<Link>().read() }, *bytes - class.bytes());
+        // Between rounds the chunks leave the cache, and the next of this class would wait for its link.
+        head.inspect(|next| coscatter_os::cpu::prefetch(next.as_ptr(), 0));
         Some(chunk)
     }
 
