@@ -16,6 +16,8 @@ pub struct Workspace {
     pub(crate) accumulators: Accumulators,
     /// The memory of expired blocks.
     pub recycler: Recycler,
+    /// Whether the last scatter [was wide](crate::Exchange::is_wide). It decides the ways of the next one's counts, so all ranks must agree.
+    pub follows_wide_round: bool,
 }
 
 impl Workspace {
@@ -27,6 +29,7 @@ impl Workspace {
             source: Kept::default(),
             accumulators: Accumulators::default(),
             recycler: Recycler::default(),
+            follows_wide_round: false,
         }
     }
 }

@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub is_planned: bool,
     pub budget: Budget,
     pub is_gather: bool,
+    /// See [`Workspace::follows_wide_round`](crate::Workspace::follows_wide_round).
+    pub follows_wide_round: bool,
     /// The most ranks of other hosts whose credit one rank must have room for.
     pub peers: usize,
 }
@@ -51,6 +53,7 @@ impl Context {
             is_planned: false,
             budget: Budget::unplanned(&spec),
             is_gather: false,
+            follows_wide_round: false,
         })
     }
 

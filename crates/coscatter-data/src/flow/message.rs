@@ -1,6 +1,7 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
 use super::credit::Grant;
+use super::tally::Counts;
 use crate::combine::Entry;
 use crate::plan::Tiling;
 use bytemuck::{Pod, Zeroable};
@@ -33,15 +34,8 @@ pub(crate) enum Message {
     },
     /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
     Results,
-    /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
-    Sent {
-        until: u32,
-        counts: Vec<(u64, u64)>,
-    },
-    Expected {
-        until: u32,
-        counts: Vec<(u64, u64)>,
-    },
+    /// See `tally`.
+    Counts(Counts),
     /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
     Requests(Grant),
     Gather,

@@ -158,11 +158,6 @@ impl Outbox {
         }
     }
 
-    /// Whether such a message waits.
-    pub fn has_prompt(&self) -> bool {
-        !self.prompt.is_empty()
-    }
-
     pub fn tell(&mut self, to: Rank, message: &Message) {
         self.send_now(to, self.begin(message));
     }

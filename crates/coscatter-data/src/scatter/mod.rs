@@ -124,7 +124,8 @@ impl Exchange {
         workspace: &mut Workspace,
     ) -> Result<Exchange, ExchangeError> {
         deposit.check(settings.job_config.size)?;
-        let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
+        let mut context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
+        context.follows_wide_round = workspace.follows_wide_round;
         let mut routed = Routed::new(&context, name, workspace.messages.clone());
         let (visit, dictionary) =
             deposit.pattern.map(|pattern| PatternUse::begin(&context, name, pattern)).unzip();
@@ -192,13 +193,18 @@ impl Exchange {
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
         // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
-        self.routed.tally.work(&self.context, &mut self.routed.outbox, false);
+        self.routed.tally.work(&self.context, &mut self.routed.outbox, (self.source.is_early, false))?;
         Ok(())
     }
 
     /// Whether its plan has come.
     pub fn is_planned(&self) -> bool {
         self.context.is_planned
+    }
+
+    /// Whether most ranks have written to most hosts. Once the round has committed, all ranks say the same.
+    pub fn is_wide(&self) -> bool {
+        self.routed.tally.is_wide()
     }
 
     /// The address of its messages.
@@ -224,7 +230,6 @@ impl Exchange {
     ) -> Result<(), ExchangeError> {
         let (context, Routed { inboxes, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
-        let is_parent = context.topology().parent(context.me()) == Some(from);
         match (Message::read(bytes)?, context.is_near(from)) {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
@@ -247,10 +252,7 @@ impl Exchange {
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
             ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
-            ((Message::Sent { until, counts }, _), _) => tally.sent(from, until, counts)?,
-            ((Message::Expected { until, counts }, _), _) if is_parent => {
-                tally.expected(context, outbox, until, counts)?
-            }
+            ((Message::Counts(counts), _), _) => tally.hear(from, counts)?,
             _ => return Err(Malformed("a message from the wrong rank").into()),
         }
         Ok(())
@@ -267,11 +269,8 @@ impl Exchange {
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
-        let mut worked = tally.work(&self.context, outbox, conditions.can_report);
+        let mut worked = tally.work(&self.context, outbox, (self.source.is_early, conditions.can_report))?;
         self.read_own_messages()?;
-        if self.is_holding_up() {
-            return Ok(true);
-        }
 
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
@@ -311,11 +310,6 @@ impl Exchange {
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
         Ok(self.read_own_messages()? || worked)
-    }
-
-    /// Whether a round that started early has word for other ranks, which should leave before anything more is done.
-    fn is_holding_up(&self) -> bool {
-        self.source.is_early && self.routed.outbox.has_prompt()
     }
 
     fn read_own_messages(&mut self) -> Result<bool, ExchangeError> {

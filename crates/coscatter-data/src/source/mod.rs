@@ -462,7 +462,7 @@ impl Source {
                 outbox.stats.entries_relayed += entries;
             }
         }
-        tally.close(lot.staged.until);
+        tally.close(lot.staged.until, is_everything && gateway::is_wide(context, &lot.routed, &thin));
         lot.thin = Some(thin);
     }
 

@@ -7,7 +7,7 @@ use super::{Trial, idle};
 use crate::agenda::{ms, us};
 use crate::workload::Shape;
 use anyhow::{Result, ensure};
-use coscatter_base::{Host, Policy, Rank, Topology};
+use coscatter_base::{Durability, Host, Policy, Rank, Topology};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
@@ -109,6 +109,14 @@ impl Trial {
     pub fn for_counting(hosts: usize, ranks_each: usize, policy: Policy, budget_bytes: u64) -> Result<Trial> {
         let places = (0..hosts * ranks_each).map(|rank| rank / ranks_each).collect();
         Trial::start(idle(places, policy, budget_bytes))
+    }
+
+    /// The same for a bare job whose time is all in its hops, which take at least so long each.
+    pub fn for_counting_hops(hosts: usize, ranks_each: usize, latency: Duration) -> Result<Trial> {
+        let places = (0..hosts * ranks_each).map(|rank| rank / ranks_each).collect();
+        let mut scenario = idle(places, Policy::Adaptive, 256 << 20);
+        (scenario.hardware.latency, scenario.job_config.durability) = (latency, Durability::Bare);
+        Trial::start(scenario)
     }
 
     /// Runs one round, whose every cell is checked.

@@ -116,6 +116,7 @@ impl Current {
             }
             Stage::Exchanging(Transfer::Scatter(mut exchange)) => {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
+                self.follows_wide_round = exchange.is_wide();
                 block.first_index = Some(self.first_index);
                 block.subarray = Some(exchange.call().1.subarray(self.settings.rank));
                 let (spec, ranks) = (exchange.call().0, self.settings.job_config.size);

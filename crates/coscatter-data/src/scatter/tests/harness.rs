@@ -179,7 +179,8 @@ impl Running {
             job_config,
         };
         let roster = Arc::new(Roster::new((0..job.ranks).map(member_info).collect()).unwrap());
-        let member = |(rank, mut workspace)| {
+        let member = |(rank, mut workspace): (u32, Workspace)| {
+            workspace.follows_wide_round = coscatter_base::mix(job.seed) & 1 == 1;
             let (timeout, layout) = (Duration::MAX, job.layout());
             let settings =
                 Settings { rank: Rank(rank), job_config, timeout, estimates: false, planted: job.planted };
@@ -218,6 +219,10 @@ impl Running {
             most_in_flight: 0,
             views: Vec::new(),
         }
+    }
+
+    pub fn into_contexts(self) -> Vec<crate::flow::context::Context> {
+        self.members.into_iter().map(|member| member.exchange.context).collect()
     }
 
     pub fn below(&mut self, bound: u64) -> u64 {

@@ -1,7 +1,7 @@
 //! Exchanges that hand each other their messages. Every run is checked against sums of integers.
 
 mod gateways;
-mod harness;
+pub(crate) mod harness;
 pub mod hostile;
 mod lagging;
 mod local;
@@ -13,7 +13,7 @@ use coscatter_base::{Durability, Stats};
 use harness::{Job, Link};
 
 /// Three hosts, with several sweeps. The pool holds 52,428 entries.
-const USUAL: Job = Job {
+pub(crate) const USUAL: Job = Job {
     ranks: 6,
     host: |rank| rank / 2,
     writes: |_| 30_000,

@@ -1,0 +1,170 @@
+//! The ways that counts take from every source to every rank: up and down the tree, or beside the entries.
+//!
+//! The tree costs a host two messages, and its root must hear from all before anybody hears from it. Beside the entries, counts go along
+//! the rows of the relays' square and then along its columns, or straight to each host where there are too few for relays. That takes
+//! half of the hops or fewer, and no more packets if each host has entries for the others anyway. So a round that follows
+//! one in which most ranks wrote widely takes it. journal/counts-beside-entries.md has the figures.
+//!
+//! Invariant: there is one way from each source to each rank. A rank's senders at a level are just those that have it as a receiver.
+
+use crate::flow::context::Context;
+use crate::flow::gateway::{FEWEST_HOSTS_FOR_RELAYS, relay_host, row_hosts};
+use coscatter_base::{Host, Rank};
+
+/// So many ranks of a host share its counts' writes to sockets. Each must hear from all the others, and answer them.
+const MOST_ENDS: usize = 4;
+
+/// A place on the way, at which a rank adds up what its senders have counted. Within a rank, counts only move to later ones.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Level {
+    /// This rank's own.
+    Source,
+    /// Those of a subtree, or of a host.
+    Outbound,
+    /// Those of a row for a column. The tree has no such level.
+    Corner,
+    /// Those for a subtree, or for a host.
+    Inbound,
+    /// All for this rank.
+    Total,
+}
+
+impl Level {
+    pub const ALL: [Level; 5] = [Level::Source, Level::Outbound, Level::Corner, Level::Inbound, Level::Total];
+}
+
+pub(super) type Place = (Rank, Level);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ways {
+    Tree,
+    /// With the hosts in a row, and how many of each host's first ranks speak to the others.
+    Square {
+        row: usize,
+        ends: usize,
+    },
+}
+
+impl Ways {
+    pub fn of(context: &Context) -> Ways {
+        let hosts = context.topology().hosts();
+        let sizes = (0..hosts).map(|host| context.topology().members(Host(host as u32)).len());
+        match hosts {
+            _ if hosts == 1 || !context.follows_wide_round => Ways::Tree,
+            FEWEST_HOSTS_FOR_RELAYS.. => Ways::Square { row: row_hosts(context), ends: 1 },
+            _ => Ways::Square { row: hosts, ends: sizes.fold(MOST_ENDS, usize::min) },
+        }
+    }
+
+    /// The ranks whose counts this one adds up at a level, and where it sends the sums.
+    pub fn senders_and_receivers(self, context: &Context, level: Level) -> (Vec<Rank>, Vec<Place>) {
+        let (topology, me, host) = (context.topology(), context.me(), context.host.index());
+        let at = |level, ranks: Vec<Rank>| Vec::from_iter(ranks.into_iter().map(|rank| (rank, level)));
+        let Ways::Square { row, ends } = self else {
+            let parent = topology.parent(me);
+            let family = || {
+                let mut ranks = topology.children(me);
+                ranks.push(me);
+                ranks
+            };
+            return match level {
+                Level::Source => (vec![me], vec![(me, Level::Outbound)]),
+                Level::Outbound => (family(), vec![parent.map_or((me, Level::Inbound), |it| (it, level))]),
+                Level::Corner => Default::default(),
+                Level::Inbound => {
+                    let place = |rank| (rank, if rank == me { Level::Total } else { level });
+                    (vec![parent.unwrap_or(me)], family().into_iter().map(place).collect())
+                }
+                Level::Total => (vec![me], Vec::new()),
+            };
+        };
+        let (hosts, end) = (topology.hosts(), topology.local_rank(me));
+        let ranks = |hosts: &mut dyn Iterator<Item = usize>| {
+            Vec::from_iter(hosts.map(|host| topology.members(Host(host as u32))[end]))
+        };
+        let serves = |end, other| end_towards(context, ends, other) == end;
+        let is_used = |&end: &usize| (0..hosts).any(|other| serves(end, other));
+        let used_ends = || Vec::from_iter((0..ends).filter(is_used).map(|end| context.neighbours()[end]));
+        let column = || ranks(&mut (host % row..hosts).step_by(row));
+        match level {
+            Level::Source => (vec![me], at(Level::Outbound, used_ends())),
+            Level::Total => (used_ends(), Vec::new()),
+            _ if end >= ends || !is_used(&end) => Default::default(),
+            Level::Outbound => {
+                let corners = (0..row).map(|column| relay_host((hosts, row), host, column));
+                (
+                    context.neighbours().to_vec(),
+                    at(Level::Corner, ranks(&mut corners.filter(|&it| serves(end, it)))),
+                )
+            }
+            Level::Corner => {
+                let is_sender =
+                    |&from: &usize| relay_host((hosts, row), from, host) == host && serves(end, from);
+                (ranks(&mut (0..hosts).filter(is_sender)), at(Level::Inbound, column()))
+            }
+            Level::Inbound => (column(), at(Level::Total, context.neighbours().to_vec())),
+        }
+    }
+
+    /// Which of a level's several receivers gets the counts for `rank`.
+    pub fn receiver(self, context: &Context, level: Level, rank: Rank) -> Rank {
+        let (topology, me) = (context.topology(), context.me());
+        let Ways::Square { row, ends } = self else {
+            let mut ancestors = std::iter::successors(Some(rank), |&below| topology.parent(below));
+            return ancestors.find(|&it| topology.parent(it) == Some(me)).unwrap_or(rank);
+        };
+        let to = topology.host(rank).index();
+        let end_on = |host: usize| topology.members(Host(host as u32))[topology.local_rank(me)];
+        match level {
+            Level::Source => context.neighbours()[end_towards(context, ends, to)],
+            Level::Outbound => end_on(relay_host((topology.hosts(), row), context.host.index(), to)),
+            Level::Corner => end_on(to),
+            Level::Inbound | Level::Total => rank,
+        }
+    }
+}
+
+/// The local rank that speaks to host `other`, on both hosts. A host's counts for itself go by the one for the next.
+fn end_towards(context: &Context, ends: usize, other: usize) -> usize {
+    let host = context.host.index();
+    (host + if other == host { (host + 1) % context.topology().hosts() } else { other }) % ends
+}
+
+#[test]
+fn each_source_has_one_way_to_each_rank_on_which_every_receiver_awaits_its_sender() {
+    use crate::scatter::tests::{USUAL, harness::Job};
+    let hosts: [fn(u32) -> u32; 4] = [|rank| rank, |rank| rank / 5, |rank| rank % 7, |rank| rank.isqrt()];
+    for (ranks, host) in (2..=43).flat_map(|ranks| hosts.map(|host| (ranks, host))) {
+        let running = Job { ranks, host, writes: |_| 0, ..USUAL }.start();
+        let mut contexts = running.into_contexts();
+        for follows_wide_round in [false, true] {
+            contexts.iter_mut().for_each(|context| context.follows_wide_round = follows_wide_round);
+            let of = |it| Level::ALL.map(|level| Ways::of(it).senders_and_receivers(it, level));
+            let all = Vec::from_iter(contexts.iter().map(of));
+            let (senders, receivers) =
+                all.iter().flatten().fold((0, 0), |sum, it| (sum.0 + it.0.len(), sum.1 + it.1.len()));
+            assert_eq!(
+                senders,
+                receivers + contexts.len(),
+                "nobody awaits more than its own source and what is sent"
+            );
+            for source in contexts.iter().map(Context::me) {
+                let everybody = Vec::from_iter(contexts.iter().map(Context::me));
+                let (mut open, mut reached) = (vec![((source, Level::Source), everybody)], 0);
+                while let Some(((me, level), served)) = open.pop() {
+                    let (context, receivers) = (&contexts[me.index()], &all[me.index()][level as usize].1);
+                    assert!(level != Level::Total || served == [me]);
+                    reached += u32::from(level == Level::Total);
+                    for &(to, next) in receivers {
+                        assert!(all[to.index()][next as usize].0.contains(&me));
+                        let is_its = |&rank: &Rank| {
+                            receivers.len() == 1 || Ways::of(context).receiver(context, level, rank) == to
+                        };
+                        open.push(((to, next), served.iter().copied().filter(is_its).collect()));
+                    }
+                }
+                assert_eq!(reached, ranks);
+            }
+        }
+    }
+}
