@@ -1,6 +1,6 @@
 # Counts beside the entries
 
-**Decision.** After a round in which most ranks wrote to most hosts, the tally's counts take the entries' own ways: along the rows and columns of the relays' square, or straight to each host
+**Decision.** After a small round in which most ranks wrote to most hosts, the tally's counts take the entries' own ways: along the rows and columns of the relays' square, or straight to each host
 where there are under 25. Other rounds keep the tree. That saves one hop under a tree of one level and three under two, stored or bare, with a plan or without.
 **The bars for tiny rounds are still missed:** on one machine they take 2 to 3.3 times MPI's time bare, where 1.25 was the aim, and a halo on 80 hosts still takes 10 hops.
 
@@ -55,6 +55,9 @@ And they do nothing for wide rounds, whose relays wait for totals too. The tiny 
 Beside the entries there is no guess. A rank's totals come from every source, under the digest of the same call, so the commit and its model are as they were.
 Each source says whether it has waited for a plan, and totals then count only once that has come. It also says whether it is wide, so all ranks choose the next round's ways alike. A failure or a new epoch returns to the tree.
 
+A first form made every message of counts three bytes longer, and also served planned rounds among few hosts. Three simulated tests of the throttle then failed, and on another base a fourth,
+which [pass by chance](tests-that-hang-on-chance.md). I did not find their causes. Such rounds have little to gain, and now send what they always did.
+
 ## Figures
 
 Simulated milliseconds of a bare round of 300 random writes a rank. A hop takes 10 ms and a random extra, about 16 in all. One round each.
@@ -86,7 +89,7 @@ Milliseconds on a quiet machine with 32 Zen 3 cores, three runs of each in turn.
 | * A halo sets off on a link that is not known to be slow | `4x2 halo 1e5`: 4.9 ms to 2.8. It never filled its link, so the speed stayed unknown, and every round was sampled (0.65 ms) and planned | kept |
 | * An early round sends before it merges or looks at its timers; a free list fetches its next chunk | `4x2 halo 1e3`: 880 and 800 µs to 730 and 770, with MPI at 190 and 170 against 170 | kept |
 | * A merger's first table is zeroed again, to bring it into the cache | Merging took 28 to 31 µs either way at 1e3, and 300 for 315 at 1e5 | not kept |
-| * The merger's scratch outlasts the round | Stored `mesh 1e5` spent about 190 µs of 2,600 on 30 page faults and on giving the pages back. Not timed afterwards | kept |
+| * The merger's scratch outlasts the round | Stored `mesh 1e5` spent about 190 µs of 2,600 on 30 page faults and on giving the pages back. Finishing and ending then took 95 µs for 245 | kept |
 | Flags in shared memory for a host's handoffs | On `1x32`, the spans of all 31 peers' messages add up to about 200 µs, spread over ten functions. By calculation flags save half, of a round of 700 | not built |
 | Opening a stored round's files while it waits for totals | The label, two opens and the first check of the path take about 80 µs of 1,150 | not built: a round that fails for its input would then touch the store |
 

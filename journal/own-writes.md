@@ -116,7 +116,17 @@ On mesh, no loop of 24 differed clearly from the plain one's 41 to 45 ms. All of
 | and the block too (not built: a stored round reads it again at once) | 20-27 | 3.2-3.5 |
 | and no clearing | 15-19 | |
 
-The fetching within the loop came out again. On one busy Zen 5 core, what stays changes little: 18.2 ms against 18.3 on mesh, and 38 against 40 on unstructured.
+The fetching within the loop came out again. With what stays, on 32 quiet Zen 3 cores, in two runs each (a third pair was spoilt):
+
+| bare, ms | MPI | before | after |
+|---|--:|--:|--:|
+| `8x4 mesh 5e6`, 9 steps | 34-37 | 70, 76 | 78, 72 |
+| `8x4 unstructured 5e6`, 9 steps | 45-50 | 104, 101 | 89, 99 |
+| `8x2 halo 1e5`, which also [needs no plan](counts-beside-entries.md#the-other-changes) now (5.5 by itself) | 2.2-3.1 | 9.3, 8.6 | 5.1, 5.2 |
+| `8x2 storm 1e5` | 5.7-8.1 | 20.4, 13.0 | 12.5, 12.0 |
+
+**Mesh shows no gain**, and all four miss their bars. Four of the nine steps fill fresh blocks, so that median is about the slowest steady step.
+ On one busy Zen 5 core, what stays changes little: 18.2 ms against 18.3 on mesh, and 38 against 40 on unstructured.
 A tile's first few writes are only listed, or 1% of strays would zero every table long before its turn.
 
 ## Not tried

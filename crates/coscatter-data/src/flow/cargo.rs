@@ -33,7 +33,9 @@ impl Cargo {
             Message::Requests(_) => return Ok(Some(Cargo::Entries)),
             Message::Gather => return Ok(Some(Cargo::Results)),
             Message::Credit(_) | Message::Blocked | Message::Merged { .. } => return Ok(Some(Cargo::Credit)),
-            Message::Counts(_) => return Ok(Some(Cargo::Counts)),
+            Message::Sent { .. } | Message::Expected { .. } | Message::Counts(_) => {
+                return Ok(Some(Cargo::Counts));
+            }
             Message::Data(_) | Message::Forwarded | Message::Relay => {
                 while !records.is_empty() {
                     if !take_record::<Header>(&mut records)?.1.is_empty() {

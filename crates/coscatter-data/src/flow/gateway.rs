@@ -42,14 +42,19 @@ pub(super) fn relay_host((hosts, row_hosts): (usize, usize), from: usize, to: us
     if corner < hosts { corner } else { borrowed }
 }
 
-/// Whether a source has entries for most other hosts, or where there are relays, for those. `routed` is all that it has.
-pub(crate) fn is_wide(context: &Context, routed: &[(Span, Rank)], thin: &BTreeMap<Host, Stage>) -> bool {
+/// Whether a source has few entries for many hosts: for relays, or where there are none, for most hosts and without a plan.
+/// `routed` is all that it has. More entries would outlast the tree's hops.
+pub(crate) fn is_wide(
+    context: &Context,
+    (routed, is_early): (&[(Span, Rank)], bool),
+    thin: &BTreeMap<Host, Stage>,
+) -> bool {
     let topology = context.topology();
     if topology.hosts() >= FEWEST_HOSTS_FOR_RELAYS {
         return thin.values().any(|&stage| stage == Stage::Relay);
     }
     let hosts = routed.iter().fold(0_u32, |hosts, &(_, merger)| hosts | 1 << topology.host(merger).0);
-    2 * (hosts & !(1 << context.host.0)).count_ones() as usize >= topology.hosts()
+    is_early && 2 * (hosts & !(1 << context.host.0)).count_ones() as usize >= topology.hosts()
 }
 
 /// The ends of the first connection to host `to`. The ranks of a host take those in turn.

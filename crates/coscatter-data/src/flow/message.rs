@@ -34,7 +34,16 @@ pub(crate) enum Message {
     },
     /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
     Results,
-    /// See `tally`.
+    /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
+    Sent {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
+    Expected {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
+    /// The same on other ways, or with word of their sources.
     Counts(Counts),
     /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
     Requests(Grant),

@@ -31,7 +31,7 @@ use crate::flow::inbox::Inboxes;
 use crate::flow::message::{Message, Stage};
 use crate::flow::outbox::Outbox;
 use crate::flow::pattern_version::PatternVersion;
-use crate::flow::tally::Tally;
+use crate::flow::tally::{Counts, Level, Tally};
 use crate::pattern::{self, Pattern, PatternUse};
 use crate::plan::Plan;
 use crate::source::{Source, SourceReport};
@@ -252,7 +252,13 @@ impl Exchange {
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
             ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
-            ((Message::Counts(counts), _), _) => tally.hear(from, counts)?,
+            ((Message::Sent { until, counts }, _), _) => {
+                tally.hear((context, outbox), from, Counts::plain(Level::Outbound, until, counts))?
+            }
+            ((Message::Expected { until, counts }, _), _) => {
+                tally.hear((context, outbox), from, Counts::plain(Level::Inbound, until, counts))?
+            }
+            ((Message::Counts(counts), _), _) => tally.hear((context, outbox), from, counts)?,
             _ => return Err(Malformed("a message from the wrong rank").into()),
         }
         Ok(())

@@ -80,8 +80,7 @@ fn begin(rank: Rank, roster: &Arc<Roster>, (layout, input): (&Layout, Particles)
 
 /// Tells the tally that the other hosts have nothing for anybody.
 fn silence_the_others(exchange: &mut Exchange, topology: &Topology) {
-    let nothing =
-        encode(&Message::Counts(crate::flow::tally::Counts::none(exchange.context.sweeps() + 2))).into();
+    let nothing = encode(&Message::Sent { until: exchange.context.sweeps() + 2, counts: Vec::new() }).into();
     for child in
         topology.children(exchange.context.me()).into_iter().filter(|&child| topology.host(child).0 > 0)
     {

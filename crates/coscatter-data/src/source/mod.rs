@@ -462,7 +462,10 @@ impl Source {
                 outbox.stats.entries_relayed += entries;
             }
         }
-        tally.close(lot.staged.until, is_everything && gateway::is_wide(context, &lot.routed, &thin));
+        tally.close(
+            lot.staged.until,
+            is_everything && gateway::is_wide(context, (&lot.routed, self.is_early), &thin),
+        );
         lot.thin = Some(thin);
     }
 

@@ -39,8 +39,24 @@ pub(crate) struct Counts {
     sources: Sources,
 }
 
+impl Counts {
+    /// Those that have no word of their sources.
+    pub fn plain(level: Level, until: u32, entries: Vec<(u64, u64)>) -> Counts {
+        Counts { level, until, entries, sources: Sources::default() }
+    }
+
+    fn into_message(self) -> Message {
+        let is_plain = self.sources == Sources::default();
+        match self.level {
+            Level::Outbound if is_plain => Message::Sent { until: self.until, counts: self.entries },
+            Level::Inbound if is_plain => Message::Expected { until: self.until, counts: self.entries },
+            _ => Message::Counts(self),
+        }
+    }
+}
+
 /// What every rank learns of all sources. It goes with a level's first counts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Sources {
     /// How many write widely.
     wide: u32,
@@ -136,14 +152,29 @@ impl Tally {
         (own.until, own.sources.wide) = (next + u32::from(next == last), is_wide.into());
     }
 
-    /// Takes the counts of a message.
-    pub fn hear(&mut self, from: Rank, mut counts: Counts) -> Result<(), Malformed> {
+    /// Takes the counts of a message, and passes on any that have been added up by their host or subtree.
+    pub fn hear(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        from: Rank,
+        mut counts: Counts,
+    ) -> Result<(), Malformed> {
         let mut key = 0u64;
         for (gap, _) in &mut counts.entries {
             key = key.saturating_add(*gap);
             *gap = key;
         }
-        self.add_up(from, counts)
+        self.add_up(from, counts)?;
+        self.deliver(context, outbox)
+    }
+
+    fn deliver(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
+        self.pass_on(context, outbox, Level::Corner)?;
+        self.pass_on(context, outbox, Level::Inbound)?;
+        if context.is_planned || !self.sums[Level::Total as usize].sources.has_waited {
+            self.pass_on(context, outbox, Level::Total)?;
+        }
+        Ok(())
     }
 
     fn add_up(&mut self, from: Rank, counts: Counts) -> Result<(), Malformed> {
@@ -177,28 +208,28 @@ impl Tally {
         outbox: &mut Outbox,
         (is_early, can_report): (bool, bool),
     ) -> Result<bool, Malformed> {
-        let (is_needed, mut worked) = (context.topology().hosts() > 1 || !context.routes.is_direct(), false);
-        for level in Level::ALL.into_iter().filter(|_| is_needed) {
-            let sum = &mut self.sums[level as usize];
-            // Counts under other routes than the plan's are void. On the tree they wait for it at the root, and follow it down.
-            let may_leave = match (self.ways, level) {
-                (Ways::Tree, Level::Outbound) if context.me() == Rank(0) => context.is_planned,
-                (Ways::Tree, Level::Outbound) => can_report,
-                (Ways::Square { .. }, Level::Source) => context.is_planned || is_early,
-                (_, Level::Total) => context.is_planned || !sum.sources.has_waited,
-                _ => true,
-            };
-            if may_leave && sum.until > sum.sent_until {
-                sum.sources.has_waited |= level == Level::Source && !is_early;
-                self.pass_on(context, outbox, level)?;
-                worked = true;
-            }
+        // Counts under other routes than the plan's are void. On the tree they wait for it at the root, and follow it down.
+        let (waits_here, may_leave) = match self.ways {
+            Ways::Tree => (false, if context.me() == Rank(0) { context.is_planned } else { can_report }),
+            Ways::Square { .. } => (!is_early, true),
+        };
+        let is_needed = context.topology().hosts() > 1 || !context.routes.is_direct();
+        if !is_needed || (waits_here && !context.is_planned) {
+            return Ok(false);
         }
+        self.sums[Level::Source as usize].sources.has_waited = waits_here;
+        self.pass_on(context, outbox, Level::Source)?;
+        let worked = may_leave && self.pass_on(context, outbox, Level::Outbound)?;
+        self.deliver(context, outbox)?;
         Ok(worked)
     }
 
-    fn pass_on(&mut self, context: &Context, outbox: &mut Outbox, level: Level) -> Result<(), Malformed> {
+    /// True if the level had closed more steps.
+    fn pass_on(&mut self, context: &Context, outbox: &mut Outbox, level: Level) -> Result<bool, Malformed> {
         let (ranks, sum) = (self.ranks, &mut self.sums[level as usize]);
+        if sum.until == sum.sent_until {
+            return Ok(false);
+        }
         let sources = if sum.sent_until == 0 { sum.sources } else { Sources::default() };
         let (until, closed) = (sum.until, sum.take_closed(ranks));
         let (mut shares, astray) =
@@ -227,10 +258,10 @@ impl Tally {
                 self.add_up(to, Counts { level, until, entries, sources })?;
             } else {
                 entries.iter_mut().for_each(|(key, _)| *key -= std::mem::replace(&mut last, *key));
-                outbox.tell(to, &Message::Counts(Counts { level, until, entries, sources }));
+                outbox.tell(to, &Counts { level, until, entries, sources }.into_message());
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// So many of the entries that were counted for this rank have come.
@@ -262,13 +293,5 @@ impl Tally {
 
     pub fn bytes(&self) -> usize {
         self.sums.iter().map(|sum| size_of_val(&sum.entries[..])).sum()
-    }
-}
-
-#[cfg(test)]
-impl Counts {
-    /// Those of a subtree that has no entries in so many steps.
-    pub fn none(until: u32) -> Counts {
-        Counts { level: Level::Outbound, until, entries: Vec::new(), sources: Sources::default() }
     }
 }
