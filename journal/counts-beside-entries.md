@@ -1,13 +1,14 @@
 # Counts beside the entries
 
-**Decision.** After a small round in which most ranks wrote to most hosts, the tally's counts take the entries' own ways: along the rows and columns of the relays' square, or straight to each host
-where there are under 25. Other rounds keep the tree. That saves one hop under a tree of one level and three under two, stored or bare, with a plan or without.
+**Decision.** Among up to 16 hosts, after a round without a plan in which most ranks wrote to most hosts, the tally's counts go straight to each host, beside the entries.
+Other rounds keep the tree. That saves one hop under a tree of one level and three under two, stored or bare.
 **The bars for tiny rounds are still missed:** on one machine they take 2 to 3.3 times MPI's time bare, where 1.25 was the aim, and a halo on 80 hosts still takes 10 hops.
 
 | option | hops at 80 hosts: halo; wide | verdict |
 |---|---|---|
 | counts up the tree and totals down, always | 10; 11 | It stays for local rounds and large ones. |
-| **beside the entries after a wide round** | 10; 8 | Chosen. |
+| **beside the entries after a wide round, among few hosts** | 10; 11 | Chosen. At 8 hosts a wide round takes 5 for 6, and at 16 it takes 7 for 10. Not run on real machines. |
+| the same among many, along the rows and columns of the relays' square (*Send counts beside the entries after a wide round*) | 10; 8 | **Slower on 256 real hosts**, and removed: a tiny storm took 0.33 s against 0.25, in one job each. |
 | beside the entries, always | 8; 8 | A halo's host would send twice the root of the hosts in empty messages. On `4x2`, busy: 4.25 and 3.7 times MPI's time, against 3.9 and 3.55. |
 | standing peers, with a balance on the votes | 7; 11 | Not built: see below. |
 
@@ -68,6 +69,8 @@ Simulated milliseconds of a bare round of 300 random writes a rank. A hop takes 
 | beside the entries | 84 | 85 | 116 | 140 | 145 |
 
 At 80 hosts a host then sends 16 frames of counts for 2, on the connections that have its entries. The first local round after a wide one pays that too.
+**Our wrong guess** was that those frames are free, as they nearly are in the simulator. On real hosts they probably left in packets of their own, and were acknowledged apart; we did not count them.
+Counts inside the relays' messages were not tried.
 
 On one machine hops are cheap, and it gains about 5%: `4x2 storm 1e3` took 940 and 1,170 µs against 1,010 and 1,180, and `8x1` 1,180 against 1,250 (busy).
 A vote then often meets a socket with an unacknowledged report, and reading it takes 13 µs for 3, probably for TCP's acknowledgement.

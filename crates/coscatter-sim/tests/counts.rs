@@ -9,23 +9,18 @@ use coscatter_sim::scenarios::counts::{Counts, Load, Pattern, Purpose};
 use std::sync::Mutex;
 use std::time::Duration;
 
-/// A job in which every round is checked for empty messages, and whether its last round had entries for most hosts.
-struct Job(Trial, bool);
+/// A job in which every round is checked for empty messages.
+struct Job(Trial);
 
 impl Job {
     fn new((hosts, ranks_each): (usize, usize), policy: Policy) -> Job {
-        Job(Trial::for_counting(hosts, ranks_each, policy, 256 << 20).unwrap(), false)
+        Job(Trial::for_counting(hosts, ranks_each, policy, 256 << 20).unwrap())
     }
 
     fn round(&mut self, pattern: Pattern, writes: usize, block_cells: u64) -> Counts {
         let counts = self.0.count(Load { pattern, writes, block_cells }).unwrap();
         println!("{pattern:?}, {writes} writes: {counts}");
-        // A plan deals a hot host's writes out to all.
-        let is_wide = matches!(
-            (pattern, counts.had_plan),
-            (Pattern::Calm | Pattern::Storm(_), _) | (Pattern::Towards(_), true)
-        );
-        nobody_says_that_it_has_nothing(&counts, std::mem::replace(&mut self.1, is_wide));
+        nobody_says_that_it_has_nothing(&counts);
         counts
     }
 
@@ -48,16 +43,9 @@ fn are_always_in_touch(counts: &Counts, a: usize, b: usize) -> bool {
     share_control(counts, a, b) || counts.keeps_copy(a, b) || counts.keeps_copy(b, a)
 }
 
-/// Along a row or a column. A host of a short last row borrows the end of another.
-fn is_along_square(counts: &Counts, from: usize, to: usize) -> bool {
-    let hosts = counts.topology.hosts();
-    let side = (hosts - 1).isqrt() + 1;
-    from % side == to % side || from / side == to / side || from / side * side + to % side >= hosts
-}
-
 /// Only the copy of a block may be empty, since its partner must store it. Its first index goes there too.
-/// All else answers entries, or follows the tree. After a wide round, counts may take the relays' square instead.
-fn nobody_says_that_it_has_nothing(counts: &Counts, follows_wide_round: bool) {
+/// All else answers entries, or follows the tree.
+fn nobody_says_that_it_has_nothing(counts: &Counts) {
     let sent = |from, to, cargo| counts.traffic.frames.contains_key(&(from, to, Purpose::Exchange(cargo)));
     let has_sent_any = |from, to| counts.traffic.purposes(from, to).any(|it| it != Purpose::Acknowledgement);
     for (&(from, to, purpose), &frames) in &counts.traffic.frames {
@@ -66,10 +54,7 @@ fn nobody_says_that_it_has_nothing(counts: &Counts, follows_wide_round: bool) {
             Purpose::Exchange(Cargo::Entries | Cargo::Results) => true,
             Purpose::Exchange(Cargo::Nothing) => is_one_for_each_copy,
             Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
-            Purpose::Exchange(Cargo::Counts) => {
-                counts.are_joined_by_tree(from, to)
-                    || (follows_wide_round && is_along_square(counts, from, to))
-            }
+            Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
             Purpose::Exchange(Cargo::Pages) => false,
             Purpose::Control => share_control(counts, from, to) || is_one_for_each_copy,
             Purpose::Acknowledgement => has_sent_any(to, from) || share_control(counts, from, to),
@@ -229,10 +214,10 @@ fn ranks_that_all_stray_to_one_host_do_not_pass_for_its_neighbours() {
     assert!(!job.round(Pattern::Halo, 10_000, 4000).had_plan, "the halo's neighbours are remembered");
 }
 
-/// That saves one hop of six under a tree of one level, and three of ten or eleven under two. The squares have a short last row.
+/// That saves one hop of six under a tree of one level, and three of ten under two.
 #[test]
 fn after_a_wide_round_counts_go_beside_the_entries_and_take_fewer_hops() {
-    for (hosts, ranks_each, most) in [(8, 2, 0.94), (16, 3, 0.87), (27, 2, 0.87), (80, 1, 0.87)] {
+    for (hosts, ranks_each, most) in [(8, 2, 0.94), (16, 3, 0.87)] {
         let mut trial = Trial::for_counting_hops(hosts, ranks_each, Duration::from_millis(10)).unwrap();
         let mut time =
             |pattern, writes| trial.count(Load { pattern, writes, block_cells: 500 }).unwrap().time;
@@ -275,7 +260,7 @@ fn the_merger_of_a_moved_range_that_nobody_wrote_says_nothing() {
 
 #[test]
 fn credit_goes_only_to_those_who_sent_entries() {
-    let mut job = Job(Trial::for_counting(64, 2, Policy::Direct, 16 << 20).unwrap(), false);
+    let mut job = Job(Trial::for_counting(64, 2, Policy::Direct, 16 << 20).unwrap());
     let counts = job.round(Pattern::Storm(11), 10_000, 50_000);
     assert!(counts.sent(|it| it == Purpose::Exchange(Cargo::Credit)).iter().any(|&frames| frames > 0));
 }

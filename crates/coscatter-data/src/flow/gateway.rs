@@ -21,40 +21,20 @@ const GATEWAY_BYTES: usize = 256 << 10;
 /// A second hop doubles the bytes, which pays only if a pair's message is no more than a few packets.
 const RELAYED_BYTES: usize = 4 << 10;
 /// With fewer hosts, two hops save too few messages to be worth waiting for.
-pub(super) const FEWEST_HOSTS_FOR_RELAYS: usize = 25;
+const FEWEST_HOSTS_FOR_RELAYS: usize = 25;
 
 /// The hosts in a row of the square.
-pub(super) fn row_hosts(context: &Context) -> usize {
+fn row_hosts(context: &Context) -> usize {
     (context.topology().hosts() - 1).isqrt() + 1
 }
 
-/// The first rank of the host that relays our entries for `to`.
+/// The first rank of the host in our row and in the column of `to`.
 pub(crate) fn relay(context: &Context, to: Host) -> Rank {
-    let square = (context.topology().hosts(), row_hosts(context));
-    context.topology().members(Host(relay_host(square, context.host.index(), to.index()) as u32))[0]
-}
-
-/// The host in the row of `from` and in the column of `to`.
-pub(super) fn relay_host((hosts, row_hosts): (usize, usize), from: usize, to: usize) -> usize {
-    let in_row = |row: usize| row * row_hosts + to % row_hosts;
+    let (row_hosts, hosts, from) = (row_hosts(context), context.topology().hosts(), context.host.index());
+    let in_row = |row: usize| row * row_hosts + to.index() % row_hosts;
     // The last row may be short. Each of its hosts then borrows a different row, so that none takes them all.
     let (corner, borrowed) = (in_row(from / row_hosts), in_row(from % row_hosts % (hosts / row_hosts)));
-    if corner < hosts { corner } else { borrowed }
-}
-
-/// Whether a source has few entries for many hosts: for relays, or where there are none, for most hosts and without a plan.
-/// `routed` is all that it has. More entries would outlast the tree's hops.
-pub(crate) fn is_wide(
-    context: &Context,
-    (routed, is_early): (&[(Span, Rank)], bool),
-    thin: &BTreeMap<Host, Stage>,
-) -> bool {
-    let topology = context.topology();
-    if topology.hosts() >= FEWEST_HOSTS_FOR_RELAYS {
-        return thin.values().any(|&stage| stage == Stage::Relay);
-    }
-    let hosts = routed.iter().fold(0_u32, |hosts, &(_, merger)| hosts | 1 << topology.host(merger).0);
-    is_early && 2 * (hosts & !(1 << context.host.0)).count_ones() as usize >= topology.hosts()
+    context.topology().members(Host(if corner < hosts { corner } else { borrowed } as u32))[0]
 }
 
 /// The ends of the first connection to host `to`. The ranks of a host take those in turn.

@@ -43,7 +43,7 @@ use super::flow::inbox::Turn;
 use super::flow::message::{Span, Stage};
 use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
-use super::flow::tally::{Step, Tally};
+use super::flow::tally::{Step, Tally, is_wide};
 use crate::combine::Accumulator;
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
@@ -462,10 +462,7 @@ impl Source {
                 outbox.stats.entries_relayed += entries;
             }
         }
-        tally.close(
-            lot.staged.until,
-            is_everything && gateway::is_wide(context, (&lot.routed, self.is_early), &thin),
-        );
+        tally.close(lot.staged.until, self.is_early && is_wide(context, &lot.routed));
         lot.thin = Some(thin);
     }
 

@@ -8,7 +8,7 @@
 
 mod ways;
 
-pub(crate) use ways::Level;
+pub(crate) use ways::{Level, is_wide};
 
 use super::context::Context;
 use super::message::Message;
@@ -113,8 +113,6 @@ pub(crate) struct Tally {
     /// By step, for this rank: the totals that are known, and what has come.
     expected: Vec<u64>,
     received: Vec<u64>,
-    /// A corner knows what it must relay before anybody has totals.
-    to_relay: Option<u64>,
 }
 
 impl Tally {
@@ -125,7 +123,7 @@ impl Tally {
             Sum { senders: senders.into_iter().map(|rank| (rank, 0)).collect(), receivers, ..Sum::default() }
         });
         let (ranks, received) = (context.topology().size() as u64, vec![0; context.sweeps() as usize + 2]);
-        Tally { ranks, ways, sums, expected: Vec::new(), received, to_relay: None }
+        Tally { ranks, ways, sums, expected: Vec::new(), received }
     }
 
     fn number(&self, step: Step) -> u32 {
@@ -145,7 +143,7 @@ impl Tally {
     }
 
     /// It sends no more through relays, or in the sweeps before `until`. With the last sweep, all is closed.
-    /// It `is_wide` if its entries take most of the connections that counts beside them would.
+    /// It `is_wide` if it needs no plan, and its entries take most of the connections that counts beside them would.
     pub fn close(&mut self, until: u32, is_wide: bool) {
         let (next, last) = (self.number(Step::Sweep(until)), self.number(Step::Moved));
         let own = &mut self.sums[Level::Source as usize];
@@ -169,7 +167,6 @@ impl Tally {
     }
 
     fn deliver(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
-        self.pass_on(context, outbox, Level::Corner)?;
         self.pass_on(context, outbox, Level::Inbound)?;
         if context.is_planned || !self.sums[Level::Total as usize].sources.has_waited {
             self.pass_on(context, outbox, Level::Total)?;
@@ -211,7 +208,7 @@ impl Tally {
         // Counts under other routes than the plan's are void. On the tree they wait for it at the root, and follow it down.
         let (waits_here, may_leave) = match self.ways {
             Ways::Tree => (false, if context.me() == Rank(0) { context.is_planned } else { can_report }),
-            Ways::Square { .. } => (!is_early, true),
+            Ways::Straight { .. } => (!is_early, true),
         };
         let is_needed = context.topology().hosts() > 1 || !context.routes.is_direct();
         if !is_needed || (waits_here && !context.is_planned) {
@@ -234,10 +231,6 @@ impl Tally {
         let (until, closed) = (sum.until, sum.take_closed(ranks));
         let (mut shares, astray) =
             (vec![Vec::new(); sum.receivers.len()], Malformed("counts for another rank"));
-        if level == Level::Corner {
-            let relayed = closed.iter().take_while(|&&(key, _)| key < ranks);
-            self.to_relay.get_or_insert(relayed.fold(0, |all, &(_, entries)| entries.saturating_add(all)));
-        }
         if let [only] = &mut shares[..] {
             *only = closed;
         } else if level == Level::Total {
@@ -283,7 +276,7 @@ impl Tally {
     /// Whether all of a step has come.
     pub fn is_complete(&self, step: Step) -> Result<bool, Malformed> {
         let at = self.number(step) as usize;
-        match (self.expected.get(at).or(self.to_relay.as_ref().filter(|_| at == 0)), self.received[at]) {
+        match (self.expected.get(at), self.received[at]) {
             (Some(&expected), received) if received > expected => {
                 Err(Malformed("more entries came than were sent"))
             }
