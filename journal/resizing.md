@@ -21,3 +21,4 @@ Old blocks fall to `owner % size`. `open` cuts a block anew on the caller's thre
   those are scattered. Seed 281 of the simulator stopped as *disputed*, with all six machines. A resize that holds the locks of most voters now records that nothing else was decided, as a handover does.
 - **Only rank 0 need judge the size.** A rank that is started alone on the wrong store then waited for the join's timeout. It is refused at once again, unless its store has no blocks, as one that was annexed.
 - **The order of a rank's saves does not matter.** It does not for safety. But a new folder that got its links before its first save, and was then left, had blocks and no state, and no start ever annexed it (seed 19).
+- **A folder of another size beside a new job is no concern of it.** After the first host is lost, no rank has its old folder. With `resize` forgotten, or the old ranks hanging on their locks, the job began from nothing without a word, and later starts resumed that. An outside check found it. Such a start now stops.

@@ -91,6 +91,10 @@ impl Control {
                 return last.is_none() && store.rank.index() < member_infos.len();
             };
             let Ok((memory, _)) = decode_state(saved) else { return false };
+            // A job without a history must not begin one beside its own commits, whatever size those had, or whoever holds them.
+            if last.is_none() && memory.last_known_commit().is_some() {
+                return true;
+            }
             let has_more = last_commit.is_some_and(|last| memory.heard.last_commit() > last);
             let has_logged_more =
                 last_commit.is_some_and(|last| memory.tail.commit_state.last_commit() > last);
@@ -144,7 +148,8 @@ impl Control {
             format!(
                 "host {} has results of this job in {}{}, whose ranks were started elsewhere. Give the machines \
                  their old places in the job, or move each such folder to where its rank runs, and set aside \
-                 the one that is there. Or move them all away, to go on without them{}",
+                 the one that is there. If it had another size, end its old processes and set COSCATTER_RESIZE=yes. \
+                 Or move them all away, to go on without them{}",
                 self.member_info().host.name,
                 named.join(", "),
                 if more.is_empty() { "" } else { " and more" },

@@ -266,3 +266,17 @@ fn a_grid_with_gaps_opens_with_other_boxes_but_not_with_other_gaps() {
         assert!(open(&[0..1, 4..5]).unwrap_err().to_string().contains("has a gap"));
     });
 }
+
+#[test]
+fn no_new_job_begins_beside_the_stores_of_another_size_though_no_rank_has_its_old_folder() {
+    let machines = machines_after("aabbccdd");
+    let assert_refused = |resize| {
+        let errors = each(machines.configs("bbccdd", resize), |config| World::join(config).unwrap_err());
+        assert!(errors.iter().all(|it| it.to_string().contains("has results of this job")), "{errors:?}");
+    };
+    assert_refused(false);
+    let hanging = each(machines.configs("aabbccdd", false), |config| World::join(config).unwrap());
+    assert_refused(true);
+    drop(hanging);
+    machines.run("bbccdd", true, |world| step(world, 1));
+}
