@@ -191,12 +191,23 @@ impl Topology {
     /// Among few hosts each rail is one, so that all cores share the copying. Among many there is one for each pair of hosts,
     /// which a host's ranks take in turn. Hosts of equal size use the same connection both ways.
     pub fn gateways(&self, from: Host, to: Rank) -> [Rank; 2] {
-        let members = self.members(self.host(to));
-        let connections = (members.len() / self.ranks_a_connection()).max(1);
-        let first = self.local_rank(to) % connections;
-        let turn = (from.index() + self.host(to).index()) % (members.len() - first).div_ceil(connections);
-        let far = members[first + connections * turn];
+        let ((place, sharers), host) = (self.place_at_connection(to), self.host(to));
+        let [turn, place] =
+            [(from.0 + host.0) % sharers, place].map(|nth| nth as usize * self.connections(host));
+        let far = self.members(host)[self.local_rank(to) - place + turn];
         [self.aggregator(from, far), far]
+    }
+
+    /// How many connections bring each other host's bulk to `host`.
+    fn connections(&self, host: Host) -> usize {
+        (self.members(host).len() / self.ranks_a_connection()).max(1)
+    }
+
+    /// The place of `rank` among the ranks of its host that share its connections, and their number.
+    pub fn place_at_connection(&self, rank: Rank) -> (u32, u32) {
+        let (host, local_rank) = self.places[rank.index()];
+        let (ranks, connections) = (self.members(host).len() as u32, self.connections(host) as u32);
+        (local_rank / connections, (ranks - local_rank % connections).div_ceil(connections))
     }
 
     /// The far ends of the connections by which `rank` sends bulk.

@@ -20,6 +20,8 @@ pub(crate) struct Budget {
     pub band: u32,
     /// How many sweeps a host sends to another in one turn.
     pub lap: u32,
+    /// How many turns a connection has in a lap. Each is for some of the mergers behind it.
+    pub turns: u32,
     /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
     pub source_has_no_table: bool,
@@ -93,6 +95,7 @@ impl Budget {
         Budget {
             band: 1,
             lap: 1,
+            turns: 1,
             aggregates_wide_sums: false,
             source_has_no_table: false,
             slot_bytes,
@@ -120,9 +123,10 @@ impl Budget {
         let slots = bytes.saturating_add(freed as u64).saturating_sub(wider) / slot_bytes;
         let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         // A band of all sweeps has the tables of a rank's own writes among its own.
-        let (sweeps, has_all) =
-            (u64::from(tiling.sweeps()), (slots + own / slot_bytes) / routes.sweep_slots());
-        let band = if has_all >= sweeps { sweeps } else { (slots / routes.sweep_slots()).max(1) } as u32;
+        let band = match routes.slots(tiling.sweeps()) <= slots + own / slot_bytes {
+            true => tiling.sweeps(),
+            false => (2..tiling.sweeps()).take_while(|&it| routes.slots(it) <= slots).last().unwrap_or(1),
+        };
         let mut budget =
             Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes, ..Budget::unplanned(spec) };
         if plan.exponents.is_open {

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 /// How many entries one stage handles before the others, and the network, have their turn.
 pub(crate) const QUANTUM: usize = 128 << 10;
-/// A message of this length costs few packets for its bytes. Longer ones would only load the links less evenly.
-const LAP_BYTES: usize = 128 << 10;
+/// A message of this length costs few packets for its bytes. Hosts drift apart, and a link's queue must then hold about √hosts
+/// of their turns, so longer ones would overflow it.
+const TURN_BYTES: usize = 128 << 10;
 const FEWEST_LAPS: u32 = 4;
 /// About what an encoded entry takes.
 const ENTRY_BYTES: f64 = 8.0;
@@ -73,18 +74,21 @@ impl Context {
     /// Takes the plan's routes.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         (self.budget, self.routes) = Budget::planned(&self.settings, &self.spec, &self.routes.tiling, plan)?;
-        self.budget.lap = if self.is_gather { 1 } else { self.sweeps_a_lap(plan.entries) };
+        if !self.is_gather && plan.entries > 0 {
+            self.fit_turns(plan.entries);
+        }
         self.is_planned = true;
         Ok(())
     }
 
-    /// As many as fill a message for each connection, in a round of so many entries. Results leave only between laps.
-    fn sweeps_a_lap(&self, entries: u64) -> u32 {
+    /// Has each turn of a connection fill one message, in a round of so many entries. Results leave only between laps.
+    fn fit_turns(&mut self, entries: u64) {
         let connections = self.topology().size() as f64 * self.peers as f64;
         let sweep_bytes = ENTRY_BYTES * entries as f64 / connections / f64::from(self.sweeps());
-        let bytes = self.settings.job_config.credit_bytes(self.peers).min(LAP_BYTES);
+        let bytes = self.settings.job_config.credit_bytes(self.peers).min(TURN_BYTES) as f64;
         let most = self.budget.band.min(self.sweeps().div_ceil(FEWEST_LAPS));
-        if entries == 0 { 1 } else { ((bytes as f64 / sweep_bytes) as u32).clamp(1, most) }
+        self.budget.lap = ((bytes / sweep_bytes) as u32).clamp(1, most);
+        self.budget.turns = ((sweep_bytes / bytes) as u32).max(1);
     }
 
     /// The sweeps of the lap that holds `sweep`. A lap lies within one band.
@@ -123,7 +127,7 @@ impl Context {
 
     /// The slots that a merger can have open.
     pub fn band_slots(&self) -> u64 {
-        u64::from(self.budget.band) * self.routes.sweep_slots()
+        self.routes.slots(self.budget.band)
     }
 
     /// What a merger may take for buckets that it does not know to be crowded.

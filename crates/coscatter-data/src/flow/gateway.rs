@@ -68,6 +68,29 @@ pub(crate) fn next_hop(context: &Context, stage: Stage, merger: Rank) -> Result<
     }
 }
 
+/// The far end that takes in `merger`'s results for `keeper`, if that is another rank.
+pub(crate) fn entrance(context: &Context, merger: Rank, keeper: Rank) -> Option<Rank> {
+    let (topology, from) = (context.topology(), context.topology().host(merger));
+    (from != topology.host(keeper)).then(|| topology.gateways(from, keeper)[1]).filter(|&far| far != keeper)
+}
+
+/// The far ends that hand on results of moved ranges, and the bytes of those. A hot owner would else be dialled by every host.
+///
+/// Results have no credit. So a far end is left out if it could not hold all of them for a keeper that has stopped.
+pub(crate) fn entrances(context: &Context) -> BTreeMap<Rank, usize> {
+    let mut bytes = BTreeMap::<Rank, usize>::new();
+    for (owner, merger, values) in
+        context.routes.moves().take_while(|_| context.topology().ranks_a_connection() > 1)
+    {
+        for far in context.keepers(owner).filter_map(|keeper| entrance(context, merger, keeper)) {
+            let sum = bytes.entry(far).or_default();
+            *sum = sum.saturating_add((values as usize).saturating_mul(8));
+        }
+    }
+    bytes.retain(|_, bytes| *bytes <= context.result_limit_bytes() / 4 * 3);
+    bytes
+}
+
 /// The hosts for which a source has little, and the way that it takes to each. `routed` is all that it has, with the mergers.
 pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> BTreeMap<Host, Stage> {
     let (topology, job_config, near) =

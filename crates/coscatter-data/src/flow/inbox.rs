@@ -25,6 +25,9 @@ use std::sync::Arc;
 pub(crate) struct Turn {
     /// The first sweep of its lap.
     lap: u32,
+    /// Which of its connection's turns in that lap. A gather's has only one.
+    #[serde(skip)]
+    nth: u32,
     hosts_on: u32,
     pub sweep: u32,
     pub position: u64,
@@ -33,14 +36,17 @@ pub(crate) struct Turn {
 impl Turn {
     /// No bucket of the lap that begins with that sweep comes earlier.
     pub fn first_of(sweep: u32) -> Turn {
-        Turn { lap: sweep, sweep, hosts_on: 0, position: 0 }
+        Turn { lap: sweep, nth: 0, sweep, hosts_on: 0, position: 0 }
     }
 
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
         let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
         let sweep = context.routes.tiling.sweep(position);
-        Turn { lap: context.lap(sweep).start, hosts_on, sweep, position }
+        // Each host begins with another merger, so that all of those have work at any time.
+        let (place, mergers) = context.topology().place_at_connection(merger);
+        let nth = (place + context.host.0) % mergers * context.budget.turns.min(mergers) / mergers;
+        Turn { lap: context.lap(sweep).start, nth, hosts_on, sweep, position }
     }
 }
 

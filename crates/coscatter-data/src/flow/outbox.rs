@@ -222,8 +222,9 @@ impl Outbox {
 
     /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
-        // A slow link that has enough to go on with will ask for more, and the connection's turn then goes on.
-        self.flush_but(self.filling.filter(|_| !self.link.is_fast && self.pace() == Pace::Wait));
+        // A message that is ready will make room, and the connection's turn then goes on.
+        let goes_on = !self.link.is_fast && self.is_full() && !self.ready[ENTRIES].is_empty();
+        self.flush_but(self.filling.filter(|_| goes_on));
     }
 
     fn flush_but(&mut self, filling: Option<Rank>) {
@@ -251,7 +252,13 @@ impl Outbox {
 
     pub fn take_credit(&mut self, from: Rank, grant: Grant) {
         self.credit.regain(from, grant);
-        [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
+        let others = self.ready[ENTRIES].len();
+        self.offer_if_long((from, Kind::Data));
+        // A merger may be waiting for nothing else, and a full outbox takes a slow link a second.
+        if !self.credit.has_few_peers {
+            self.ready[ENTRIES].rotate_left(others);
+        }
+        self.offer_if_long((from, Kind::Requests));
     }
 
     /// Offers a stream, unless its only message is waiting for more.
@@ -280,6 +287,11 @@ impl Outbox {
     /// Whether another bucket may be finished. Results need no credit, so the links alone make this room.
     pub fn has_room_for_results(&self) -> bool {
         self.result_bytes() < self.result_limit_bytes
+    }
+
+    /// Sets room aside for the results of others that pass through this rank.
+    pub fn reserve_for_results(&mut self, bytes: usize) {
+        self.result_limit_bytes -= bytes;
     }
 
     pub fn result_bytes(&self) -> usize {

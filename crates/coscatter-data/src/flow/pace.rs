@@ -4,8 +4,6 @@
 const LEAST_MEAN_BYTES: [usize; 2] = [4 << 10, 16 << 10];
 /// The longest record on a slow link, where more urgent ones wait behind it, and on a fast one, where it should stay in the cache.
 const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 128 << 10];
-/// So many keep a slow link busy, beside those in flight.
-const LEAD_MESSAGES: usize = 8;
 /// What may wait for a fast link. More would leave the cache before it is sent.
 const FAST_BACKLOG_BYTES: usize = 256 << 10;
 
@@ -59,11 +57,7 @@ impl Link {
             true if backlog.bytes < FAST_BACKLOG_BYTES.min(backlog.limit_bytes) => Pace::Raw,
             // It is the receivers that are behind, and encoding would only give them more to do.
             true if !self.is_full && backlog.limit_bytes < usize::MAX / 2 => Pace::Wait,
-            // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
-            // yet to start theirs.
-            false if self.is_full && backlog.ready >= LEAD_MESSAGES && self.is_worth_sending(backlog) => {
-                Pace::Wait
-            }
+            // A full outbox keeps a slow link busy while a pass ends, or while the cores are taken.
             _ => Pace::Merge,
         }
     }

@@ -113,7 +113,7 @@ impl Plan {
     }
 
     /// The plan that moves `ranges`, which are in order and disjoint.
-    pub(super) fn listing(ranges: &[HotRange]) -> Plan {
+    pub(crate) fn listing(ranges: &[HotRange]) -> Plan {
         let (mut last_end, mut last) = (0, 0);
         let moves = ranges.iter().map(|range| Move {
             gap: range.start - std::mem::replace(&mut last_end, range.end),

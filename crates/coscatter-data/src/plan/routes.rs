@@ -57,13 +57,14 @@ pub struct Routes {
     pub tiling: Tiling,
     /// In the order of their cells.
     moves: Vec<Move>,
-    most_moved_slots: u64,
+    /// The most slots that a merger takes from others in one sweep, in two that follow each other, and so on.
+    most_moved_slots: Vec<u64>,
 }
 
 impl Routes {
     /// Every tile is merged by its owner.
     pub fn direct(tiling: Tiling) -> Routes {
-        Routes { tiling, moves: Vec::new(), most_moved_slots: 0 }
+        Routes { tiling, moves: Vec::new(), most_moved_slots: Vec::new() }
     }
 
     /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
@@ -96,7 +97,19 @@ impl Routes {
                 }
             }
         }
-        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0) })
+        let (sweeps, taken) = (if taken.is_empty() { 0 } else { tiling.sweeps() }, Vec::from_iter(taken));
+        let mut most_moved_slots = vec![0; sweeps as usize];
+        for (at, &((merger, first), _)) in taken.iter().enumerate() {
+            let mut sum = 0;
+            for &((_, sweep), slots) in taken[at..].iter().take_while(|it| it.0.0 == merger) {
+                sum += slots;
+                let most = &mut most_moved_slots[(sweep - first) as usize];
+                *most = sum.max(*most);
+            }
+        }
+        (1..most_moved_slots.len())
+            .for_each(|at| most_moved_slots[at] = most_moved_slots[at].max(most_moved_slots[at - 1]));
+        Ok(Routes { tiling, moves, most_moved_slots })
     }
 
     /// Whether every tile is merged by its owner.
@@ -104,9 +117,10 @@ impl Routes {
         self.moves.is_empty()
     }
 
-    /// The most slots that any merger needs for one sweep.
-    pub fn sweep_slots(&self) -> u64 {
-        self.tiling.sweep_values() + self.most_moved_slots
+    /// The most slots that any merger needs for so many consecutive sweeps.
+    pub fn slots(&self, sweeps: u32) -> u64 {
+        let moved = self.most_moved_slots[..self.most_moved_slots.len().min(sweeps as usize)].last();
+        u64::from(sweeps) * self.tiling.sweep_values() + moved.unwrap_or(&0)
     }
 
     /// The one of [`ranges_of`](Self::ranges_of) that holds `offset`, if the block has a value there.
@@ -157,6 +171,11 @@ impl Routes {
         ranges.push((start..self.tiling.layout().values_of(owner), owner));
         ranges.retain(|(offsets, _)| !offsets.is_empty());
         ranges
+    }
+
+    /// The owner, the merger and the number of values of each moved range.
+    pub fn moves(&self) -> impl Iterator<Item = (Rank, Rank, u64)> {
+        self.moves.iter().map(|it| (it.owner, it.merger, it.offsets.end - it.offsets.start))
     }
 
     /// Whether others merge any of `owner`'s block.

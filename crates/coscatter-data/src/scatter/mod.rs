@@ -189,7 +189,7 @@ impl Exchange {
             (stats.writes, stats.passes, stats.narrowings, stats.entries_sorted) =
                 (writes, passes, narrowings, entries_sorted);
             self.source.reroute(&self.context, stats);
-            self.owner.reroute(&self.context);
+            self.owner.reroute(&self.context, &mut self.routed.outbox);
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
         // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
@@ -251,7 +251,7 @@ impl Exchange {
             }
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
             ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
-            ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
+            ((Message::Results, data), _) => self.owner.received(context, outbox, (from, data))?,
             ((Message::Sent { until, counts }, _), _) => {
                 tally.hear((context, outbox), from, Counts::plain(Level::Outbound, until, counts))?
             }

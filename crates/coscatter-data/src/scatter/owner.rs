@@ -7,6 +7,7 @@
 use crate::combine::{Accumulator, Block, OpenRound, Piece, Recycler, Run};
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
+use crate::flow::gateway;
 use crate::flow::message::{Receipt, begin_record, take_record};
 use crate::flow::outbox::{Kind, Outbox};
 use crate::flow::tally::{Step, Tally};
@@ -49,6 +50,8 @@ pub(super) struct Owner {
     lacking: BTreeMap<Rank, u64>,
     /// The ranges of those blocks, in order.
     ranges: Vec<Awaited>,
+    /// See [`gateway::entrances`].
+    entrances: BTreeMap<Rank, usize>,
     /// Whether results of moved ranges may still come, and the entries whose results have just come.
     awaits_moved: bool,
     counted: u64,
@@ -58,6 +61,13 @@ pub(super) struct Owner {
     part: Run,
     encoded: Vec<u8>,
     pub to_store: VecDeque<ToStore>,
+}
+
+fn add_piece(outbox: &mut Outbox, to: Rank, receipt: Receipt, encoded: &[u8]) {
+    outbox.add((to, Kind::Results), 24 + encoded.len(), |out| {
+        begin_record(out, &receipt, encoded.len());
+        out.extend_from_slice(encoded);
+    });
 }
 
 impl Owner {
@@ -70,6 +80,7 @@ impl Owner {
             block: Some(Block::of(&context.spec, layout.values_of(me), recycler)),
             lacking: primaries.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
             ranges: Vec::new(),
+            entrances: BTreeMap::new(),
             awaits_moved: false,
             counted: 0,
             sweep: 0,
@@ -78,12 +89,24 @@ impl Owner {
             encoded: Vec::new(),
             to_store: VecDeque::new(),
         };
-        owner.reroute(context);
+        owner.list_ranges(context);
         owner
     }
 
-    /// Takes the routes. If they are a plan's that moves something, nothing can have been finished without it.
-    pub fn reroute(&mut self, context: &Context) {
+    /// Takes the routes of a plan that moves something. Nothing can have been finished without it.
+    pub fn reroute(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.list_ranges(context);
+        self.entrances = gateway::entrances(context);
+        outbox.reserve_for_results(self.entrances.get(&context.me()).copied().unwrap_or(0));
+    }
+
+    /// The rank to which `merger` sends its results for `keeper`. A block's copy has a connection of its own.
+    pub fn first_hop(&self, context: &Context, [owner, merger, keeper]: [Rank; 3]) -> Rank {
+        let far = (owner != merger).then(|| gateway::entrance(context, merger, keeper)).flatten();
+        far.filter(|far| self.entrances.contains_key(far)).unwrap_or(keeper)
+    }
+
+    fn list_ranges(&mut self, context: &Context) {
         self.ranges.clear();
         for &owner in self.lacking.keys() {
             let ranges = context.routes.ranges_of(owner).into_iter();
@@ -208,10 +231,8 @@ impl Owner {
                     self.keep(context, receipt, piece, copy.freeze())?;
                 } else {
                     outbox.balance.count_sent(keeper, PIECES, piece.width);
-                    outbox.add((keeper, Kind::Results), 24 + self.encoded.len(), |out| {
-                        begin_record(out, &receipt, self.encoded.len());
-                        out.extend_from_slice(&self.encoded);
-                    });
+                    let to = self.first_hop(context, [owner, context.me(), keeper]);
+                    add_piece(outbox, to, receipt, &self.encoded);
                 }
             }
             (done, start) = (until, end);
@@ -219,15 +240,19 @@ impl Owner {
         Ok(())
     }
 
-    /// Takes pieces from a merger: of this rank's block, or of a primary's.
+    /// Takes pieces from a merger: of this rank's block, of a primary's, or of one that a neighbour keeps.
     pub fn received(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        mut records: Bytes,
+        (from, mut records): (Rank, Bytes),
     ) -> Result<(), ExchangeError> {
         while !records.is_empty() {
             let (receipt, bytes, _) = take_record::<Receipt>(&mut records)?;
+            if !self.lacking.contains_key(&receipt.owner) {
+                self.hand_on(context, outbox, from, (receipt, &bytes))?;
+                continue;
+            }
             let piece = Piece::peek(&bytes)?;
             if let Some(block) = self.block.as_mut().filter(|_| receipt.owner == context.me()) {
                 Piece::decode(context.spec.ty, &bytes, &mut self.part)?;
@@ -236,6 +261,21 @@ impl Owner {
             outbox.balance.count_merged(PIECES, piece.width);
             self.keep(context, receipt, piece, bytes)?;
         }
+        Ok(())
+    }
+
+    fn hand_on(
+        &self,
+        context: &Context,
+        outbox: &mut Outbox,
+        merger: Rank,
+        (receipt @ Receipt { owner, .. }, bytes): (Receipt, &[u8]),
+    ) -> Result<(), Malformed> {
+        let is_served = |&keeper: &Rank| self.first_hop(context, [owner, merger, keeper]) == context.me();
+        let keeper =
+            (owner.index() < context.topology().size()).then(|| context.keepers(owner).find(is_served));
+        let keeper = keeper.flatten().ok_or(Malformed("a piece that is not awaited"))?;
+        add_piece(outbox, keeper, receipt, bytes);
         Ok(())
     }
 

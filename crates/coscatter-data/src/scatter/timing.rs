@@ -231,12 +231,14 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
 }
 
 /// By host: its connections for entries, for the tree, and for the results and copies of a stored round.
-fn connections(context: &Context) -> Vec<usize> {
+fn connections(Exchange { context, owner: stage, .. }: &Exchange) -> Vec<usize> {
     let (topology, mut others) = (context.topology(), BTreeSet::new());
     for owner in topology.ranks() {
         let mergers = context.routes.ranges_of(owner).into_iter().map(|(_, merger)| merger);
         let keepers = [owner].into_iter().chain(topology.partner(owner));
-        let results = mergers.flat_map(|merger| keepers.clone().map(move |keeper| [merger, keeper]));
+        let results = mergers.flat_map(|merger| {
+            keepers.clone().map(move |keeper| [merger, stage.first_hop(context, [owner, merger, keeper])])
+        });
         for [from, to] in results.chain(topology.parent(owner).map(|parent| [owner, parent])) {
             let (host, near) = (topology.host(from), topology.aggregator(topology.host(from), to));
             if host != topology.host(to) && topology.gateways(host, to) != [near, to] {
@@ -268,7 +270,7 @@ fn report_counts_at_scale() {
         let distinct =
             |cells: f64, part: f64| cells * -(-part * (WRITES as usize * ranks_each) as f64 / cells).exp_m1();
         let floor = 8.0 * (distinct(cells / 1000.0, 0.3) + distinct(cells, 0.7)) * (1.0 - 1.0 / hosts as f64);
-        let mut connections = connections(context);
+        let mut connections = connections(&exchanges[0]);
         connections.sort_unstable();
         println!(
             "a host sends {messages} messages of entries, and {:.3} floors; a window is {} kB, and a lap {} sweeps",

@@ -205,3 +205,66 @@ fn a_wide_spot_is_level_in_every_quarter() {
 fn a_power_law_is_level_in_every_quarter() {
     assert_level_at_all_sizes(power_law, DETAILED_PLAN_BYTES);
 }
+
+fn storm(job: &Job, cell: u64) -> f64 {
+    let (first, hot) = (job.layout.cells() / 7, job.layout.cells() / 1000);
+    let is_hot = (first..first + 6 * hot).contains(&cell) && coscatter_base::mix(cell).is_multiple_of(6);
+    spot(job, if is_hot { first } else { 0 }, 0.3, first..first + hot)
+}
+
+/// Each bit of a cell is set one time in four.
+fn graph(job: &Job, cell: u64) -> f64 {
+    let (cells, all) = (job.layout.cells(), job.layout.cells().next_power_of_two());
+    let chance = |cell: u64| 0.75f64.powi(all.ilog2() as i32) / 3f64.powi(cell.count_ones() as i32);
+    job.writes as f64 * (cell..all).step_by(cells as usize).map(chance).sum::<f64>()
+}
+
+/// By sweep and link: the entries of a job with the shape of `bench/model`, on so many hosts.
+fn loads_of_the_model(hosts: usize, density: Density, seed: u64) -> Vec<Vec<f64>> {
+    let layout = coscatter_base::Layout::blocks(61_000_000, hosts);
+    let step = Step::new(Job { topology: topology((hosts, 1)), layout, writes: 10_000_000 }, density, seed);
+    let (job, sweep) = (&step.job, step.job.layout.largest_block().div_ceil(30));
+    let job_config = JobConfig { durability: Durability::Stored, ..job_config(Policy::Adaptive) };
+    let plan =
+        Plan::new(&job_config, (&step.summary, Weights::default()), (&job.layout, sweep), &job.topology);
+    print!(
+        "{} kB, merger {:.3}, ",
+        codec::encode(&plan).len() / 1000,
+        step.counts_within(&plan, 0..u64::MAX).rank_skew()
+    );
+    let loads = (0..30).map(|nth| {
+        let mut counts = step.counts_within(&plan, nth * sweep..(nth + 1) * sweep);
+        add_copies(&mut counts, job, |cell| density(job, cell), nth * sweep..(nth + 1) * sweep);
+        counts.links
+    });
+    loads.collect()
+}
+
+/// When the last link could end, over the mean link's time, if it gets each sweep as soon as the mean link does.
+fn soonest_end(sweeps: &[Vec<f64>]) -> f64 {
+    let (mut now, mut ends) = (0.0f64, vec![0.0; sweeps[0].len()]);
+    for links in sweeps {
+        ends.iter_mut().zip(links).for_each(|(end, entries)| *end = now.max(*end) + entries);
+        now += links.iter().sum::<f64>() / links.len() as f64;
+    }
+    ends.into_iter().fold(0.0, f64::max) / now
+}
+
+#[test]
+#[ignore = "a report, not a check"]
+fn report_ends_in_the_model() {
+    let densities: [(&str, Density); 4] =
+        [("storm", storm), ("wide", wide_spot), ("zipf", power_law), ("graph", graph)];
+    for (hosts, (name, density)) in [62, 250].into_iter().flat_map(|hosts| densities.map(|it| (hosts, it))) {
+        let sweeps = loads_of_the_model(hosts, density, 1);
+        let links =
+            Vec::from_iter((0..hosts).map(|host| sweeps.iter().map(|links| links[host]).sum::<f64>()));
+        let mean = links.iter().sum::<f64>() / hosts as f64;
+        let busiest = (0..hosts).max_by(|&a, &b| links[a].total_cmp(&links[b])).unwrap();
+        println!(
+            "{hosts} hosts, {name}: mean {mean:.0}, busiest link {:.3}, end {:.3}",
+            links[busiest] / mean,
+            soonest_end(&sweeps)
+        );
+    }
+}

@@ -4,8 +4,9 @@ use super::USUAL;
 use super::harness::{Job, Link, Running};
 use super::lagging::any_job;
 use crate::flow::message::Message;
+use crate::plan::Plan;
 use bytes::Bytes;
-use coscatter_base::Rank;
+use coscatter_base::{Durability, HotRange, Rank};
 
 const MANY: Job =
     Job { ranks: 68, writes: |_| 20_000, cells: 68 << 17, budget_bytes: 16 << 20, link: Link::Slow, ..USUAL };
@@ -68,6 +69,14 @@ fn no_job_jams_that_forwards_or_has_long_laps_whoever_lags() {
         let (ranks, writes) = (66 + seed as u32 % 3 * 4, writes[seed as usize / 2 % 2]);
         start(Job { ranks, host: |rank| rank % 33, writes, ..any_job(seed) }, seed % 2).finish();
     }
+    // So many entries give each connection two turns in a lap.
+    for seed in 24..32 {
+        start(
+            Job { ranks: 66, host: |rank| rank % 33, writes: writes[seed as usize % 2], ..any_job(seed) },
+            1 << 50,
+        )
+        .finish();
+    }
 }
 
 #[test]
@@ -91,5 +100,60 @@ fn a_merger_that_all_hosts_flood_keeps_to_its_windows_and_so_do_its_gateways() {
     assert!((credit / 4..=credit).contains(&held), "{held} of {credit} bytes");
     assert!(gateway.debtors().any(|rank| rank == Rank(0)));
     (running.stalled, running.members[3].is_idle) = (None, false);
+    running.finish();
+}
+
+/// Runs a stored job in which each merger takes one of so many parts of an owner's block. Gives the far ranks that those send results to.
+fn receivers_of_moved_results(
+    budget_bytes: u64,
+    parts: u64,
+    moves: &[(usize, u64, u32)],
+) -> Vec<(Rank, Rank)> {
+    let job = Job { durability: Durability::Stored, writes: |_| 3000, budget_bytes, ..MANY };
+    let range = |&(owner, nth, merger): &(usize, u64, u32)| {
+        let (first, cells) = (job.layout().block(owner).start, job.layout().largest_block() / parts);
+        HotRange { start: first + nth * cells, end: first + (nth + 1) * cells, merger: Rank(merger) }
+    };
+    let mut running = job.start();
+    running.plan = Plan::listing(&Vec::from_iter(moves.iter().map(range)));
+    running.settle(&mut |_, _| {}).unwrap();
+    let topology = running.members[0].exchange.context.topology();
+    let pairs = running.result_pairs.iter().copied().filter(|&(from, to)| topology.partner(from) != Some(to));
+    let pairs = pairs.collect();
+    running.finish();
+    pairs
+}
+
+#[test]
+fn the_results_for_a_hot_owner_and_its_partner_take_the_connections_of_the_entries() {
+    let moves = Vec::from_iter((0..16).map(|nth| (0, nth, 4 + nth as u32)));
+    let pairs = receivers_of_moved_results(16 << 20, 16, &moves);
+    let topology = coscatter_base::Topology::new((0..68).map(MANY.host));
+    assert_eq!(pairs.len(), 2 * moves.len());
+    assert!(pairs.iter().all(|&(from, to)| topology.gateways(topology.host(from), to)[1] == to), "{pairs:?}");
+}
+
+#[test]
+fn results_that_a_far_end_could_not_hold_for_a_stopped_keeper_go_straight_to_that() {
+    // Rank 0 keeps both blocks, and rank 1 is the far end for the hosts of both mergers.
+    let to_host_0 = |moves: &[_]| {
+        let pairs = receivers_of_moved_results(2 << 20, 1, moves);
+        Vec::from_iter(pairs.into_iter().map(|(_, to)| to.0).filter(|&to| to < 2))
+    };
+    assert_eq!(to_host_0(&[(0, 0, 2)]), [1]);
+    assert_eq!(to_host_0(&[(0, 0, 2), (46, 0, 6)]), [0, 0]);
+}
+
+#[test]
+fn a_connection_with_several_messages_in_a_lap_sends_them_in_turn_with_the_others() {
+    // As many entries as would fill two messages in each sweep.
+    let job = Job { cells: 68 << 10, writes: |_| 20_000, ..MANY };
+    let mut running = start(job, 68 * 17 * (256 << 10) / 8);
+    running.settle(&mut |_, _| {}).unwrap();
+    let context = &running.members[0].exchange.context;
+    let mut mergers = Vec::from_iter((2..68).map(Rank));
+    mergers
+        .sort_by_key(|&it| crate::flow::inbox::Turn::of(context, context.routes.tiling.position(it, 0), it));
+    assert!(mergers.iter().map(|it| it.0 / 2).eq((1..34).chain(1..34)), "{mergers:?}");
     running.finish();
 }

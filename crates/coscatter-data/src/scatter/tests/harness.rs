@@ -157,6 +157,8 @@ pub struct Running {
     /// The senders and receivers of entries between hosts.
     pub pairs: BTreeSet<(Rank, Rank)>,
     pub messages_of_entries: usize,
+    /// Those of results.
+    pub result_pairs: BTreeSet<(Rank, Rank)>,
     /// The most bytes of entries that were ever on their way from one aggregator to one merger.
     pub most_in_flight: usize,
     /// By reader and then by source: a mapping of the source's pool. Without one, a reader uses the source's own.
@@ -216,6 +218,7 @@ impl Running {
             turn: Rank(0),
             pairs,
             messages_of_entries: 0,
+            result_pairs: BTreeSet::new(),
             most_in_flight: 0,
             views: Vec::new(),
         }
@@ -327,7 +330,14 @@ impl Running {
             Ok((Message::Data(_) | Message::Forwarded | Message::Relay, records)) => records.len(),
             _ => 0,
         };
-        if entries(&message) > 0 && self.roster.topology().host(from) != self.roster.topology().host(to) {
+        let is_far = self.roster.topology().host(from) != self.roster.topology().host(to);
+        if is_far
+            && let Ok((Message::Results, _)) =
+                Topic::read(&message).and_then(|(_, body)| Message::read(&body))
+        {
+            self.result_pairs.insert((from, to));
+        }
+        if is_far && entries(&message) > 0 {
             self.pairs.insert((from, to));
             self.messages_of_entries += 1;
         }
