@@ -39,14 +39,9 @@ impl Turn {
         Turn { lap: sweep, nth: 0, sweep, hosts_on: 0, position: 0 }
     }
 
-    /// No bucket of that turn with the host of `peer` comes later.
-    pub fn last_of(context: &Context, (lap, nth): (u32, u32), peer: Rank) -> Turn {
-        Turn { lap, nth, sweep: u32::MAX, ..Turn::of(context, 0, peer) }
-    }
-
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
-        let hosts_on = (to + context.host.0) % hosts;
+        let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
         let sweep = context.routes.tiling.sweep(position);
         // Each host begins with another merger, so that all of those have work at any time.
         let (place, mergers) = context.topology().place_at_connection(merger);

@@ -8,16 +8,13 @@ use super::conservation::Balance;
 use super::context::Context;
 use super::credit::{Credit, Grant, WAITING_RECORD_BYTES};
 use super::dictionary::Dictionary;
-use super::inbox::Turn;
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
-use super::schedule::Schedule;
 use bytes::Bytes;
 use coscatter_base::codec::append;
 use coscatter_base::{Bug, Rank, Stats};
 use coscatter_channel::{Buffers, Lane, Payload};
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// A message with less than this waits for more, while more is being made.
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
@@ -69,21 +66,10 @@ const FORWARDED: usize = 2;
 const ENTRIES: usize = 3;
 const ANSWERS: usize = 4;
 
-struct Waiting {
-    message: Payload,
-    /// In credit.
-    cost: usize,
-    /// The outbox's clock when it was begun.
-    begun: u64,
-    /// Its turn in the schedule, and whether it is the last message of that.
-    turn: usize,
-    closes: bool,
-}
-
 #[derive(Default)]
 struct Stream {
-    /// Only the last is still added to.
-    messages: VecDeque<Waiting>,
+    /// Only the last is still added to. Each comes with the credit that it costs.
+    messages: VecDeque<(Payload, usize)>,
     is_ready: bool,
     is_waiting_for_more: bool,
 }
@@ -97,9 +83,8 @@ pub(crate) struct Outbox {
     prompt: VecDeque<(Rank, Bytes)>,
     pub own: VecDeque<Bytes>,
     streams: BTreeMap<(Rank, Kind), Stream>,
-    /// By queue: the streams whose first message can leave, the earliest first, and a clock that ticks for each.
-    ready: [BinaryHeap<Reverse<(u64, Rank, Kind)>>; 5],
-    clock: u64,
+    /// By queue: the streams whose first message can leave.
+    ready: [VecDeque<(Rank, Kind)>; 5],
     waiting_for_more: Vec<(Rank, Kind)>,
     /// The connection whose turn it is at the aggregator.
     filling: Option<Rank>,
@@ -111,7 +96,6 @@ pub(crate) struct Outbox {
     /// See `Conditions`.
     pub near_unacked_bytes: usize,
     credit: Credit,
-    schedule: Schedule,
     /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
     pub merged_for_neighbours: Vec<(Rank, usize)>,
     is_gather: bool,
@@ -135,7 +119,6 @@ impl Outbox {
             own: VecDeque::new(),
             streams: BTreeMap::new(),
             ready: Default::default(),
-            clock: 0,
             waiting_for_more: Vec::new(),
             filling: None,
             near: context.neighbours().to_vec(),
@@ -144,7 +127,6 @@ impl Outbox {
             result_limit_bytes: context.result_limit_bytes(),
             near_unacked_bytes: 0,
             credit: Credit::new(context),
-            schedule: Schedule::default(),
             merged_for_neighbours: Vec::new(),
             is_gather: context.is_gather,
             record_cost: match context.topology().ranks_a_connection() {
@@ -199,23 +181,13 @@ impl Outbox {
             (self.start_bytes(key.1), if is_turn { self.credit.most_cost } else { self.message_bytes() });
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
-        let is_full = |Waiting { message: open, cost, closes, .. }: &Waiting| {
-            *closes
-                || open.len() - start + most_bytes > limit
-                || cost + most_bytes + surcharge > self.credit.most_cost
+        let is_full = |(open, cost): &(Payload, usize)| {
+            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
         };
         let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
         let stream = self.streams.entry(key).or_default();
-        self.clock += 1;
-        stream.messages.extend(fresh.map(|it| Waiting {
-            message: it.into(),
-            cost: 0,
-            begun: self.clock,
-            turn: self.schedule.made,
-            closes: false,
-        }));
-        let Waiting { message, cost, .. } =
-            stream.messages.back_mut().expect("one is open or has just been begun");
+        stream.messages.extend(fresh.map(|message| (message.into(), 0)));
+        let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
         let before = message.len();
         if before + most_bytes > message.capacity() {
             let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
@@ -227,7 +199,7 @@ impl Outbox {
         *cost += message.len() - before + surcharge;
         self.held_bytes[key.1.queue()] += message.len() - before;
         self.filling = if key.1 == Kind::Data { Some(key.0) } else { self.filling };
-        let is_long = stream.messages[0].message.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
+        let is_long = stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
         if is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1 {
             self.offer(key);
         }
@@ -267,52 +239,26 @@ impl Outbox {
     /// Lists a stream as ready, if its credit covers its first message. If not, it asks for more.
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
-        let Some(&Waiting { cost, begun, turn, .. }) = stream.messages.front() else { return };
-        stream.is_ready = match kind {
-            Kind::Data => self.schedule.is_open(turn),
-            _ => !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast),
-        };
+        let Some(&(_, cost)) = stream.messages.front() else { return };
+        stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
         if stream.is_ready {
-            // Entries that have waited for credit keep their place, since their merger may be waiting for no others.
-            self.clock += 1;
-            let place = Reverse((if kind == Kind::Data { begun } else { self.clock }, to, kind));
-            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push(place);
+            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push_back(key);
         }
         self.stats.credit_stalls += 1;
-        if kind != Kind::Data
-            && let Some(grant) = self.credit.ask(to)
-        {
+        if let Some(grant) = self.credit.ask(to) {
             self.prompt.push_back((to, self.begin(&Message::Credit(grant)).into()));
         }
     }
 
-    /// The plan has come.
-    pub fn follow(&mut self, context: &Context) {
-        let heard = self.schedule.heard;
-        self.schedule = Schedule::new(context);
-        self.schedule.heard = heard;
-    }
-
-    /// The aggregator has made all entries before `next`.
-    pub fn close_turns(&mut self, next: Turn) {
-        while let Some(to) = self.schedule.next_before(next) {
-            self.add((to, Kind::Data), 0, |_| ());
-            let last = self.streams.get_mut(&(to, Kind::Data)).and_then(|it| it.messages.back_mut());
-            last.expect("one has just been added to").closes = true;
-            self.schedule.made += 1;
-            self.flush_but(None);
-        }
-    }
-
-    /// Entries have come, whose `grant` says whether they close a turn.
-    pub fn take_turn(&mut self, grant: Grant) {
-        self.schedule.heard += usize::from(grant.0[0] & 1);
-        Vec::from_iter(self.debtors()).into_iter().for_each(|to| self.offer((to, Kind::Data)));
-    }
-
     pub fn take_credit(&mut self, from: Rank, grant: Grant) {
         self.credit.regain(from, grant);
-        [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
+        let others = self.ready[ENTRIES].len();
+        self.offer_if_long((from, Kind::Data));
+        // A merger may be waiting for nothing else, and a full outbox takes a slow link a second.
+        if !self.credit.has_few_peers {
+            self.ready[ENTRIES].rotate_left(others);
+        }
+        self.offer_if_long((from, Kind::Requests));
     }
 
     /// Offers a stream, unless its only message is waiting for more.
@@ -390,9 +336,9 @@ impl Outbox {
             if !can_ride && let Some((to, grant)) = self.credit.answer() {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }
-            let Reverse((_, to, kind)) = self.ready[..open_queues].iter_mut().find_map(BinaryHeap::pop)?;
-            if let Some(message) = self.take_first((to, kind)) {
-                return Some((to, Lane::Bulk, message));
+            let key = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
+            if let Some(message) = self.take_first(key) {
+                return Some((key.0, Lane::Bulk, message));
             }
         }
     }
@@ -402,22 +348,16 @@ impl Outbox {
         let (start, is_fast) = (self.start_bytes(kind), self.link.is_fast);
         let stream = self.streams.get_mut(&key).expect("only streams are listed");
         stream.is_ready = false;
-        let is_covered = |it: &mut Waiting| match kind {
-            Kind::Data => self.schedule.is_open(it.turn),
-            _ => !kind.needs_credit() || self.credit.covers(to, it.cost, is_fast),
-        };
-        let first =
-            stream.messages.pop_front_if(is_covered).map(|Waiting { mut message, cost, closes, .. }| {
-                if kind.needs_credit() {
-                    let Grant(grant) = match kind {
-                        Kind::Data => Grant::new(0, closes),
-                        _ => self.credit.spend(to, (cost, !stream.messages.is_empty()), is_fast),
-                    };
-                    message[start - grant.len()..start].copy_from_slice(&grant);
-                }
-                self.held_bytes[kind.queue()] -= message.len() - start;
-                message.freeze()
-            });
+        let is_covered =
+            |(_, cost): &mut (_, usize)| !kind.needs_credit() || self.credit.covers(to, *cost, is_fast);
+        let first = stream.messages.pop_front_if(is_covered).map(|(mut message, cost)| {
+            if kind.needs_credit() {
+                let Grant(grant) = self.credit.spend(to, (cost, !stream.messages.is_empty()), is_fast);
+                message[start - grant.len()..start].copy_from_slice(&grant);
+            }
+            self.held_bytes[kind.queue()] -= message.len() - start;
+            message.freeze()
+        });
         self.offer_if_long(key);
         first
     }

@@ -192,7 +192,6 @@ impl Exchange {
             self.owner.reroute(&self.context, &mut self.routed.outbox);
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
-        self.routed.outbox.follow(&self.context);
         // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
         self.routed.tally.work(&self.context, &mut self.routed.outbox, (self.source.is_early, false))?;
         Ok(())
@@ -235,7 +234,7 @@ impl Exchange {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
             ((Message::Data(grant), data), false) => {
-                outbox.take_turn(grant);
+                outbox.take_credit(from, grant);
                 let own = forwarder.deliver((context, outbox), (Some(from), data))?;
                 merger.received(context, (tally, &outbox.buffers), Some(from), own)?
             }

@@ -45,7 +45,6 @@ impl Aggregator {
             let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
             let Some(mut job) = job.transpose()? else { break };
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
-            outbox.close_turns(turn);
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();
@@ -68,13 +67,6 @@ impl Aggregator {
             } else if let Some(table) = job.table {
                 accumulators.put(context, table, job.usage, false);
             }
-        }
-        let (inbox, is_idle) = (&inboxes[Stage::Gateway], self.job.is_none() && !inboxes.is_starved());
-        if is_idle
-            && let until @ 1.. = inbox.until()
-            && inbox.first(until, until).is_none()
-        {
-            outbox.close_turns(Turn::first_of(context.lap(until - 1).end));
         }
         Ok(effort > 0)
     }
