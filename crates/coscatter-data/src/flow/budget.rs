@@ -22,6 +22,8 @@ pub(crate) struct Budget {
     pub lap: u32,
     /// How many turns a connection has in a lap. Each is for some of the mergers behind it.
     pub turns: u32,
+    /// Whether hosts keep to the [`schedule`](super::schedule) while their links are slow.
+    pub is_paired: bool,
     /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
     pub source_has_no_table: bool,
@@ -96,6 +98,7 @@ impl Budget {
             band: 1,
             lap: 1,
             turns: 1,
+            is_paired: false,
             aggregates_wide_sums: false,
             source_has_no_table: false,
             slot_bytes,

@@ -1,6 +1,7 @@
 //! What all the stages of one rank's exchange know: the routes, and who talks to whom.
 
 use super::budget::{self, Budget};
+use super::credit::{FEW_PEERS, Grant};
 use super::error::ExchangeError;
 use crate::plan::{Bucket, Plan, Routes};
 use coscatter_base::{Durability, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
@@ -12,6 +13,8 @@ pub(crate) const QUANTUM: usize = 128 << 10;
 /// A message of this length costs few packets for its bytes. Hosts drift apart, and a link's queue must then hold about √hosts
 /// of their turns, so longer ones would overflow it.
 const TURN_BYTES: usize = 128 << 10;
+/// A round whose laps have less for a connection is over before hosts have drifted apart.
+const LEAST_PAIRED_BYTES: f64 = 16e3;
 const FEWEST_LAPS: u32 = 4;
 /// About what an encoded entry takes.
 const ENTRY_BYTES: f64 = 8.0;
@@ -88,7 +91,9 @@ impl Context {
         let bytes = self.settings.job_config.credit_bytes(self.peers).min(TURN_BYTES) as f64;
         let most = self.budget.band.min(self.sweeps().div_ceil(FEWEST_LAPS));
         self.budget.lap = ((bytes / sweep_bytes) as u32).clamp(1, most);
-        self.budget.turns = ((sweep_bytes / bytes) as u32).max(1);
+        self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, Grant::MOST_CYCLES / self.sweeps());
+        self.budget.is_paired =
+            self.peers > FEW_PEERS && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);
     }
 
     /// The sweeps of the lap that holds `sweep`. A lap lies within one band.

@@ -20,15 +20,28 @@ const MOST_COST: usize = 500 << 10;
 /// A peer's least share of [`FAST_BYTES`] holds two of a fast link's messages.
 const LEAST_FAST_BYTES: usize = 260 << 10;
 /// Among so few, a connection's next turn comes before its credit can. So it needs two messages in flight, and prompt credit.
-const FEW_PEERS: usize = 16;
+pub(crate) const FEW_PEERS: usize = 16;
 
-/// Credit for the other way, and in its lowest bit whether the sender asks for its own. It is filled in as its message leaves.
+/// From its lowest bit: whether the sender asks for credit, credit for the other way, and the sender's cycle in the schedule.
+/// It is filled in as its message leaves.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Grant(pub [u8; 4]);
 
 impl Grant {
+    const CYCLE_SHIFT: u32 = 23;
+    pub const MOST_BYTES: usize = (1 << (Grant::CYCLE_SHIFT - 1)) - 1;
+    pub const MOST_CYCLES: u32 = u32::MAX >> Grant::CYCLE_SHIFT;
+
     pub fn new(bytes: usize, asks: bool) -> Grant {
-        Grant(((bytes as u32) << 1 | u32::from(asks)).to_le_bytes())
+        Grant(((bytes.min(Grant::MOST_BYTES) as u32) << 1 | u32::from(asks)).to_le_bytes())
+    }
+
+    pub fn in_cycle(self, cycle: u16) -> Grant {
+        Grant((u32::from_le_bytes(self.0) | u32::from(cycle) << Grant::CYCLE_SHIFT).to_le_bytes())
+    }
+
+    pub fn cycle(self) -> u16 {
+        (u32::from_le_bytes(self.0) >> Grant::CYCLE_SHIFT) as u16
     }
 }
 
@@ -94,8 +107,9 @@ impl Credit {
 
     pub fn regain(&mut self, from: Rank, grant: Grant) {
         let (bits, account) = (u32::from_le_bytes(grant.0) as usize, self.accounts.entry(from).or_default());
-        account.owed = account.owed.saturating_sub(bits >> 1);
-        account.has_asked &= bits >> 1 == 0;
+        let bytes = bits >> 1 & Grant::MOST_BYTES;
+        account.owed = account.owed.saturating_sub(bytes);
+        account.has_asked &= bytes == 0;
         account.is_asked |= bits & 1 == 1;
         self.earn(from, 0);
     }
@@ -114,7 +128,7 @@ impl Credit {
         self.due.first().copied().map(|to| (to, self.grant(to, false)))
     }
 
-    fn grant(&mut self, to: Rank, asks: bool) -> Grant {
+    pub fn grant(&mut self, to: Rank, asks: bool) -> Grant {
         self.due.remove(&to);
         let account = self.accounts.entry(to).or_default();
         account.has_asked |= asks;

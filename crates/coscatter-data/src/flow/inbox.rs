@@ -11,16 +11,17 @@
 use super::context::Context;
 use super::message::{Extent, Handoff, Message, Span, Stage, take_record};
 use super::outbox::Outbox;
+use super::schedule::{self, Place};
 use crate::combine::{Accumulator, Entry};
 use bytes::{Buf, Bytes};
-use coscatter_base::{Malformed, Rank};
+use coscatter_base::{Host, Malformed, Rank};
 use coscatter_os::Region;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-/// The order of buckets: by lap, and then from the next host on, so that each host is sending to a different one.
+/// The order of buckets: by lap, and then by the schedule or from the next host on, so that each host is sending to a different one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Turn {
     /// The first sweep of its lap.
@@ -41,12 +42,21 @@ impl Turn {
 
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
-        let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
+        let hosts_on = match context.budget.is_paired {
+            true => schedule::pairing(context, Host(to)),
+            false => (to + hosts - context.host.0) % hosts,
+        };
         let sweep = context.routes.tiling.sweep(position);
         // Each host begins with another merger, so that all of those have work at any time.
         let (place, mergers) = context.topology().place_at_connection(merger);
         let nth = (place + context.host.0) % mergers * context.budget.turns.min(mergers) / mergers;
         Turn { lap: context.lap(sweep).start, nth, hosts_on, sweep, position }
+    }
+
+    /// Its place in the schedule, if the round has one.
+    pub fn place(&self, context: &Context) -> Place {
+        let cycle = (self.lap * context.budget.turns + self.nth + 1) as u16;
+        if context.budget.is_paired { Place { cycle, pairing: self.hosts_on } } else { Place::default() }
     }
 }
 

@@ -15,4 +15,5 @@ pub(crate) mod message;
 pub(crate) mod outbox;
 pub(crate) mod pace;
 pub(crate) mod pattern_version;
+pub(crate) mod schedule;
 pub(crate) mod tally;

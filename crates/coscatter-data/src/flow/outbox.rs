@@ -10,11 +10,13 @@ use super::credit::{Credit, Grant, WAITING_RECORD_BYTES};
 use super::dictionary::Dictionary;
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
+use super::schedule::{self, Place, Schedule};
 use bytes::Bytes;
 use coscatter_base::codec::append;
 use coscatter_base::{Bug, Rank, Stats};
 use coscatter_channel::{Buffers, Lane, Payload};
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 /// A message with less than this waits for more, while more is being made.
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
@@ -66,10 +68,20 @@ const FORWARDED: usize = 2;
 const ENTRIES: usize = 3;
 const ANSWERS: usize = 4;
 
+/// Streams by the places of their first messages, and then by a clock that ticks for each.
+type Queue = BinaryHeap<Reverse<(Place, u64, Rank, Kind)>>;
+
+struct Waiting {
+    message: Payload,
+    /// In credit.
+    cost: usize,
+    place: Place,
+}
+
 #[derive(Default)]
 struct Stream {
-    /// Only the last is still added to. Each comes with the credit that it costs.
-    messages: VecDeque<(Payload, usize)>,
+    /// Only the last is still added to.
+    messages: VecDeque<Waiting>,
     is_ready: bool,
     is_waiting_for_more: bool,
 }
@@ -84,7 +96,8 @@ pub(crate) struct Outbox {
     pub own: VecDeque<Bytes>,
     streams: BTreeMap<(Rank, Kind), Stream>,
     /// By queue: the streams whose first message can leave.
-    ready: [VecDeque<(Rank, Kind)>; 5],
+    ready: [Queue; 5],
+    clock: u64,
     waiting_for_more: Vec<(Rank, Kind)>,
     /// The connection whose turn it is at the aggregator.
     filling: Option<Rank>,
@@ -96,6 +109,9 @@ pub(crate) struct Outbox {
     /// See `Conditions`.
     pub near_unacked_bytes: usize,
     credit: Credit,
+    schedule: Schedule,
+    /// That of the entries which the aggregator is making.
+    pub place: Place,
     /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
     pub merged_for_neighbours: Vec<(Rank, usize)>,
     is_gather: bool,
@@ -119,6 +135,7 @@ impl Outbox {
             own: VecDeque::new(),
             streams: BTreeMap::new(),
             ready: Default::default(),
+            clock: 0,
             waiting_for_more: Vec::new(),
             filling: None,
             near: context.neighbours().to_vec(),
@@ -127,6 +144,8 @@ impl Outbox {
             result_limit_bytes: context.result_limit_bytes(),
             near_unacked_bytes: 0,
             credit: Credit::new(context),
+            schedule: Schedule::default(),
+            place: Place::default(),
             merged_for_neighbours: Vec::new(),
             is_gather: context.is_gather,
             record_cost: match context.topology().ranks_a_connection() {
@@ -179,15 +198,19 @@ impl Outbox {
         let is_turn = key.1 == Kind::Data && !self.link.is_fast;
         let (start, limit) =
             (self.start_bytes(key.1), if is_turn { self.credit.most_cost } else { self.message_bytes() });
+        let place = if is_turn { self.place } else { Place::default() };
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
-        let is_full = |(open, cost): &(Payload, usize)| {
-            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
+        let is_full = |Waiting { message: open, cost, place: begun }: &Waiting| {
+            (*begun != place && open.len() >= LEAST_MESSAGE_BYTES)
+                || open.len() - start + most_bytes > limit
+                || cost + most_bytes + surcharge > self.credit.most_cost
         };
         let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
         let stream = self.streams.entry(key).or_default();
-        stream.messages.extend(fresh.map(|message| (message.into(), 0)));
-        let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
+        stream.messages.extend(fresh.map(|it| Waiting { message: it.into(), cost: 0, place }));
+        let Waiting { message, cost, .. } =
+            stream.messages.back_mut().expect("one is open or has just been begun");
         let before = message.len();
         if before + most_bytes > message.capacity() {
             let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
@@ -199,7 +222,7 @@ impl Outbox {
         *cost += message.len() - before + surcharge;
         self.held_bytes[key.1.queue()] += message.len() - before;
         self.filling = if key.1 == Kind::Data { Some(key.0) } else { self.filling };
-        let is_long = stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
+        let is_long = stream.messages[0].message.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
         if is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1 {
             self.offer(key);
         }
@@ -223,7 +246,10 @@ impl Outbox {
     /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
         // A message that is ready will make room, and the connection's turn then goes on.
-        let goes_on = !self.link.is_fast && self.is_full() && !self.ready[ENTRIES].is_empty();
+        let goes_on = !self.link.is_fast
+            && !self.credit.has_few_peers
+            && self.is_full()
+            && !self.ready[ENTRIES].is_empty();
         self.flush_but(self.filling.filter(|_| goes_on));
     }
 
@@ -239,10 +265,12 @@ impl Outbox {
     /// Lists a stream as ready, if its credit covers its first message. If not, it asks for more.
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
-        let Some(&(_, cost)) = stream.messages.front() else { return };
+        let Some(&Waiting { cost, place, .. }) = stream.messages.front() else { return };
         stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
         if stream.is_ready {
-            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push_back(key);
+            self.clock += 1;
+            let entry = Reverse((place, self.clock, to, kind));
+            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push(entry);
         }
         self.stats.credit_stalls += 1;
         if let Some(grant) = self.credit.ask(to) {
@@ -250,15 +278,16 @@ impl Outbox {
         }
     }
 
+    /// Takes in all that a scatter's grant says.
+    pub fn take_grant(&mut self, context: &Context, from: Rank, grant: Grant) {
+        let pairing = schedule::pairing(context, context.topology().host(from));
+        self.schedule.hear((Place { cycle: grant.cycle(), pairing }, from));
+        self.take_credit(from, grant);
+    }
+
     pub fn take_credit(&mut self, from: Rank, grant: Grant) {
         self.credit.regain(from, grant);
-        let others = self.ready[ENTRIES].len();
-        self.offer_if_long((from, Kind::Data));
-        // A merger may be waiting for nothing else, and a full outbox takes a slow link a second.
-        if !self.credit.has_few_peers {
-            self.ready[ENTRIES].rotate_left(others);
-        }
-        self.offer_if_long((from, Kind::Requests));
+        [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
     }
 
     /// Offers a stream, unless its only message is waiting for more.
@@ -336,9 +365,20 @@ impl Outbox {
             if !can_ride && let Some((to, grant)) = self.credit.answer() {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }
-            let key = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
-            if let Some(message) = self.take_first(key) {
-                return Some((key.0, Lane::Bulk, message));
+            let next = self.ready[ENTRIES].peek().map(|&Reverse((place, ..))| place);
+            if let Some((place, to)) = self.schedule.answer(next) {
+                let grant = self.credit.grant(to, false).in_cycle(place.cycle);
+                return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
+            }
+            let queue = self.ready[..open_queues].iter_mut().find(|queue| !queue.is_empty())?;
+            let &Reverse((place, _, to, kind)) = queue.peek()?;
+            let cost = || self.streams[&(to, kind)].messages[0].cost;
+            if place.cycle > 0 && !self.schedule.allows((place, to), cost(), self.link.window_bytes) {
+                return None;
+            }
+            queue.pop();
+            if let Some(message) = self.take_first((to, kind)) {
+                return Some((to, Lane::Bulk, message));
             }
         }
     }
@@ -348,11 +388,13 @@ impl Outbox {
         let (start, is_fast) = (self.start_bytes(kind), self.link.is_fast);
         let stream = self.streams.get_mut(&key).expect("only streams are listed");
         stream.is_ready = false;
-        let is_covered =
-            |(_, cost): &mut (_, usize)| !kind.needs_credit() || self.credit.covers(to, *cost, is_fast);
-        let first = stream.messages.pop_front_if(is_covered).map(|(mut message, cost)| {
+        let is_covered = |it: &mut Waiting| !kind.needs_credit() || self.credit.covers(to, it.cost, is_fast);
+        let first = stream.messages.pop_front_if(is_covered).map(|Waiting { mut message, cost, place }| {
             if kind.needs_credit() {
-                let Grant(grant) = self.credit.spend(to, (cost, !stream.messages.is_empty()), is_fast);
+                // A partner's entries cross these, and so can't bring their credit.
+                let has_more = !stream.messages.is_empty() || place.cycle > 0;
+                let Grant(grant) = self.credit.spend(to, (cost, has_more), is_fast).in_cycle(place.cycle);
+                self.schedule.send((place, to));
                 message[start - grant.len()..start].copy_from_slice(&grant);
             }
             self.held_bytes[kind.queue()] -= message.len() - start;

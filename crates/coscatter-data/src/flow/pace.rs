@@ -22,6 +22,8 @@ pub(crate) struct Link {
     pub is_fast: bool,
     /// As of the last poll.
     pub is_full: bool,
+    /// See `Conditions`.
+    pub window_bytes: usize,
 }
 
 /// The entries that wait for the link.

@@ -234,7 +234,7 @@ impl Exchange {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
             ((Message::Data(grant), data), false) => {
-                outbox.take_credit(from, grant);
+                outbox.take_grant(context, from, grant);
                 let own = forwarder.deliver((context, outbox), (Some(from), data))?;
                 merger.received(context, (tally, &outbox.buffers), Some(from), own)?
             }
@@ -250,7 +250,7 @@ impl Exchange {
                 forwarder.merged(from, bytes, oldest.min(context.sweeps()))
             }
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
-            ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
+            ((Message::Credit(grant), _), false) => outbox.take_grant(context, from, grant),
             ((Message::Results, data), _) => self.owner.received(context, outbox, (from, data))?,
             ((Message::Sent { until, counts }, _), _) => {
                 tally.hear((context, outbox), from, Counts::plain(Level::Outbound, until, counts))?
@@ -272,6 +272,7 @@ impl Exchange {
         workspace.accumulators.prefault(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
+        outbox.link.window_bytes = conditions.window_bytes;
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;

@@ -204,7 +204,7 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
                     timed(&mut aggregator, || reader.handle((me, Some(pool.clone())), &body).unwrap());
                 } else if let (Message::Data(_), records) = Message::read(&body).unwrap() {
                     (bytes_sent, messages_sent) = (bytes_sent + bytes.len(), messages_sent + 1);
-                    all[at].0.routed.outbox.take_credit(to, Grant::new(1 << 30, false));
+                    all[at].0.routed.outbox.take_credit(to, Grant::new(Grant::MOST_BYTES, false));
                     timed(&mut merger, || stand_in.merge(to, records));
                 }
             }

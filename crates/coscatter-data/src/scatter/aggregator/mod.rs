@@ -45,6 +45,7 @@ impl Aggregator {
             let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
             let Some(mut job) = job.transpose()? else { break };
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
+            outbox.place = turn.place(context);
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();

@@ -69,8 +69,8 @@ fn no_job_jams_that_forwards_or_has_long_laps_whoever_lags() {
         let (ranks, writes) = (66 + seed as u32 % 3 * 4, writes[seed as usize / 2 % 2]);
         start(Job { ranks, host: |rank| rank % 33, writes, ..any_job(seed) }, seed % 2).finish();
     }
-    // So many entries give each connection two turns in a lap.
-    for seed in 24..32 {
+    // So many entries give each connection two turns in a lap, on the schedule.
+    for seed in 24..40 {
         start(
             Job { ranks: 66, host: |rank| rank % 33, writes: writes[seed as usize % 2], ..any_job(seed) },
             1 << 50,
@@ -155,5 +155,44 @@ fn a_connection_with_several_messages_in_a_lap_sends_them_in_turn_with_the_other
     mergers
         .sort_by_key(|&it| crate::flow::inbox::Turn::of(context, context.routes.tiling.position(it, 0), it));
     assert!(mergers.iter().map(|it| it.0 / 2).eq((1..34).chain(1..34)), "{mergers:?}");
+    running.finish();
+}
+
+/// A job on the schedule, whose hosts have one rank. Its messages are so long that only two turns can be open.
+fn paired() -> Running {
+    let job = Job {
+        ranks: 20,
+        host: |rank| rank,
+        writes: |_| 200_000,
+        cells: 20 << 17,
+        budget_bytes: 64 << 20,
+        ..MANY
+    };
+    start(job, 20 * 200_000)
+}
+
+#[test]
+fn a_host_runs_no_further_ahead_of_its_partners_than_its_window() {
+    let mut running = paired();
+    let is_planned = |running: &Running| running.members[0].exchange.is_planned();
+    for rank in (0..20).cycle().map(Rank) {
+        running.take_turn(rank, &mut |_, _| {}).unwrap();
+        if is_planned(&running) {
+            break;
+        }
+    }
+    (0..200).for_each(|_| running.take_turn(Rank(0), &mut |_, _| {}).unwrap());
+    assert_eq!(running.pairs.len(), 2);
+    running.finish();
+}
+
+#[test]
+fn a_host_whose_link_has_stalled_holds_up_no_entries_between_the_others() {
+    let mut running = paired();
+    running.stalled = Some(Rank(7));
+    running.settle(&mut |_, _| {}).unwrap();
+    let holds = |rank: &usize| running.members[*rank].exchange.routed.outbox.bytes() > 0;
+    assert_eq!(Vec::from_iter((0..20).filter(holds)), [7]);
+    (running.stalled, running.members[7].is_idle) = (None, false);
     running.finish();
 }

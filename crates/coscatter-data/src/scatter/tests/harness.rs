@@ -249,7 +249,7 @@ impl Running {
         panic!("{:?} is spinning", self.job);
     }
 
-    fn take_turn(&mut self, me: Rank, meddle: Meddler) -> Result<(), ExchangeError> {
+    pub fn take_turn(&mut self, me: Rank, meddle: Meddler) -> Result<(), ExchangeError> {
         self.turn = me;
         let mut is_busy = self.follow_plan(me)?;
         for (key @ (from, _), mut queue) in std::mem::take(&mut self.members[me.index()].inbox) {

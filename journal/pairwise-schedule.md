@@ -1,0 +1,84 @@
+# A pairwise schedule, with credit for the bound
+
+**Decision.** A rank with over 16 peers on a slow link trades in pairs, and may have only a window of turns open that its partners have not reached (`flow/schedule.rs`).
+**Credit stays**: it costs no time that we could measure, and it alone bounds memory for any input. What made the trial fast was its schedule, and not its lack of credit.
+
+| option | time | what else | kept as |
+|---|---|---|---|
+| credit; h sends to h + k, and waits for nobody | the slowest | | the way among few peers, and on fast links |
+| no credit, and nobody waits | the same | no bound | |
+| a pairwise schedule, and no credit | 3 to 10% less | every pair says that it has nothing; hosts of one size; streamed entries are unbounded | *Keep the exchange with a pairwise schedule and no credit in the history* |
+| credit, and a host's gateways keep level with each other | no gain | | |
+| credit, and a host that leads what it hears uses less of its window | no gain | | |
+| **a pairwise schedule of the turns that have entries, and credit** | as the schedule alone, and less under pauses | about 130 lines | |
+
+## Where a step's time went
+
+`bench/idle.py` parts the mean link's time. This is `bench/model` on a quiet machine before these changes, one job each, in seconds.
+
+| | floors | floor | before the first bytes | sending | gaps | after the last | the release |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| storm, first step | 1.36 | 17.7 | 2.5 | 18.1 | 2.9 | 0.6 | |
+| storm, second | 1.31 | 17.7 | 0.6 | 18.0 | 2.0 | 2.6 | |
+| zipf, second | 1.75 | 8.0 | 1.1 | 8.8 | 3.7 | 0.4 | 1.99, on a disturbed machine |
+| graph, second | 1.67 | 9.4 | 0.9 | 10.2 | 4.0 | 0.5 | 1.78 |
+
+So zipf and graph had not become slower, as we had feared. **All 32 cores were busy throughout**, at 170 to 250 ns a write, of which the data path is about 50.
+The model therefore measures what a packet costs this machine's kernel and our channel, as well as the schedule. The races below use fewer hosts.
+
+On 64 real hosts the losses were the first pass, a dip at each end of a pass, one host with stolen cores, and 7.5% of the bytes dropped at receivers.
+
+## The race
+
+```sh
+COSCATTER_BUDGET=64MiB FAULT=pauses bench/throttled 40x2 40 storm --writes 3e6 --cells 4.7e7 --warmup 0 --steps 3
+```
+
+Steps over the floor, with the first left out: page faults decide that one. Each cell is one job, and a row's jobs ran side by side, under the old throttle. No round failed, and no cell was wrong.
+
+| on a busy machine | credit | no credit, nobody waits | schedule, no credit |
+|---|---|---|---|
+| no fault; three or four jobs | 1.14, 1.13, 1.20, 1.22 | 1.16 | 1.10, 1.11, 1.11, 1.14 |
+| some host stops for 0.5 s in every 2.5 | 1.26 | 1.25 | 1.21 |
+| one host stops for 50 ms in every 100 | 1.19 | 1.20 | 1.13 |
+| one link at half speed | 1.72 | 1.79 | 1.67 |
+| 0.5% of packets lost | 1.22 | 1.15 | 1.15 |
+| three pairs cut: that step, and the next | 1.39, 1.22 | 1.39, 1.21 | 1.40, 1.13 |
+
+**We had expected the schedule to lose under faults, and it lost nowhere.** It counts closed turns in any order, so a stopped host takes one open turn a lap, and does not stop the rest.
+Its gain is in the tail: 0.2 to 0.3 s against 0.4 to 0.7. With 4 turns open a host for 8, a step took 1.15, and with 16 it took 1.20.
+
+| on a quiet machine | credit | schedule, no credit | both, with 0.6 of the window | with 0.4 or 0.3 | with all |
+|---|---|---|---|---|---|
+| no fault | 1.22, 1.13 | 1.12, 1.12 | 1.14, 1.12 | 1.15, 1.17 | 1.19, 1.12 |
+| pauses of 0.5 s | 1.24, 1.30 | 1.20, 1.19 | 1.21, 1.13 | 1.11, 1.14 | 1.24, 1.16 |
+| 50 ms in 100 | 1.23, 1.18 | 1.16, 1.14 | 1.14, 1.10 | 1.18, 1.15 | 1.24, 1.20 |
+| `40x8 120 storm 2e6 8e7` | 1.42, 1.22 | | 1.38, 1.17 | | |
+| `120x1 25 storm 4e6 3e7` | 1.24 | 1.20 | 1.20 | 1.20 | |
+| `62x1 25 zipf 1e7 3e7` | 1.45 | 1.34 | 1.35 | 1.41 | |
+
+## Why the schedule does not replace credit
+
+- It bounds how far a *turn* runs ahead, not the bytes of one. All of a lap may be for one merger, and a streaming source goes over the same turns again.
+- It needs a message from every partner in every turn. A halo among 1,000 hosts would send thousands that say nothing, each after a round trip.
+- Our first version deadlocked when a pass ended within a lap. The one that is kept waits only behind an earlier message that could leave, which needs no argument about passes at all.
+
+So `credit.rs` and `pace.rs` stay. `thin.rs` had long ceased to be a fork in the way of a write: it is the merger's list for nearly empty tiles.
+
+## What failed
+
+- **Keeping a host's gateways level.** Two fifths of the ranks had sent all at two thirds of the step, so we blamed the sharing of a link. Gateways that told each other their place did end together, and the step took 1.21.
+  It is hosts that drift.
+- **A soft schedule.** A host that was ahead of the messages that it heard used only 0.3 or 0.5 of its window, and waited for nobody: 1.20 to 1.26. Half the window for all gave 1.21 and 1.26.
+- **The oldest message first, among few hosts.** A slow peer's messages then fill the channel's window. The simulator named the wrong straggler.
+
+## Smaller changes
+
+None was timed alone. Together, without the schedule, one job's second step went from 1.28 to 1.14 on the busy machine, where equal jobs differ by 0.08.
+
+| change | why |
+|---|---|
+| A turn has about 128 kB, also where a sweep has more | A turn on 64 real hosts was 730 kB, and a link's queue holds seven such. Random arrivals at a full link then lose about 7%, as was seen (calculated). |
+| The aggregator fills its outbox | It stopped at eight messages. A second's stock covers the end of a pass. |
+| A band is as wide as consecutive sweeps allow | It took every sweep to be as bad as the worst. Zipf on 62 hosts has 7 sweeps for 3. |
+| Results of moved ranges go through the gateways | Every host dialled each new hot owner in mid-step. A far end that could not hold them for a stopped keeper is passed by. |
