@@ -3,6 +3,7 @@
 use super::budget::{self, Budget};
 use super::credit::{FEW_PEERS, Grant};
 use super::error::ExchangeError;
+use crate::combine::Entry;
 use crate::plan::{Bucket, Plan, Routes};
 use coscatter_base::{Durability, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
 use std::ops::Range;
@@ -91,6 +92,12 @@ impl Context {
         let bytes = self.settings.job_config.credit_bytes(self.peers).min(TURN_BYTES) as f64;
         let most = self.budget.band.min(self.sweeps().div_ceil(FEWEST_LAPS));
         self.budget.lap = ((bytes / sweep_bytes) as u32).clamp(1, most);
+        // Where a whole pass makes about one message for each connection, the end of a lap would only cut those in two.
+        let pool_entries = (self.settings.job_config.pool_bytes(self.peers) / size_of::<Entry>()) as f64;
+        let has_passes = entries as f64 > 2.0 * pool_entries * self.topology().size() as f64;
+        if has_passes && ENTRY_BYTES * pool_entries < 1.5 * bytes * self.peers as f64 {
+            self.budget.lap = self.budget.band;
+        }
         self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, Grant::MOST_CYCLES / self.sweeps());
         self.budget.is_paired =
             self.peers > FEW_PEERS && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);

@@ -53,9 +53,9 @@ impl Turn {
         Turn { lap: context.lap(sweep).start, nth, hosts_on, sweep, position }
     }
 
-    /// Its place in the schedule, if the round has one.
-    pub fn place(&self, context: &Context) -> Place {
-        let cycle = (self.lap * context.budget.turns + self.nth + 1) as u16;
+    /// Its place in the schedule, if the round has one. Its pass began with the sweep `first`, which may lie within its lap.
+    pub fn place(&self, context: &Context, first: u32) -> Place {
+        let cycle = (self.lap.max(first) * context.budget.turns + self.nth + 1) as u16;
         if context.budget.is_paired { Place { cycle, pairing: self.hosts_on } } else { Place::default() }
     }
 }

@@ -31,6 +31,9 @@ pub(super) struct Aggregator {
     /// A job's entries were lost for want of memory.
     has_failed: bool,
     encoder: Encoder,
+    /// That of the last job, and the sweep with which the turns last began again, as they do if a pass ends within a lap.
+    last_turn: Option<Turn>,
+    first_sweep: u32,
 }
 
 impl Aggregator {
@@ -45,7 +48,10 @@ impl Aggregator {
             let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
             let Some(mut job) = job.transpose()? else { break };
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
-            outbox.place = turn.place(context);
+            if self.last_turn.replace(turn).is_some_and(|last| turn < last) {
+                self.first_sweep = turn.sweep;
+            }
+            outbox.place = turn.place(context, self.first_sweep);
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();
