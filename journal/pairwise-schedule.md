@@ -71,6 +71,7 @@ So `credit.rs` and `pace.rs` stay. `thin.rs` had long ceased to be a fork in the
   It is hosts that drift.
 - **A soft schedule.** A host that was ahead of the messages that it heard used only 0.3 or 0.5 of its window, and waited for nobody: 1.20 to 1.26. Half the window for all gave 1.21 and 1.26.
 - **The oldest message first, among few hosts.** A slow peer's messages then fill the channel's window. The simulator named the wrong straggler.
+- **A band as wide as consecutive sweeps allow**, and not as if all were like the worst. Zipf on 62 hosts had 7 sweeps for 3, and took 1.51 floors either way. Two simulated tests of slow links failed with it.
 
 ## Smaller changes
 
@@ -80,5 +81,4 @@ None was timed alone. Together, without the schedule, one job's second step went
 |---|---|
 | A turn has about 128 kB, also where a sweep has more | A turn on 64 real hosts was 730 kB, and a link's queue holds seven such. Random arrivals at a full link then lose about 7%, as was seen (calculated). |
 | The aggregator fills its outbox | It stopped at eight messages. A second's stock covers the end of a pass. |
-| A band is as wide as consecutive sweeps allow | It took every sweep to be as bad as the worst. Zipf on 62 hosts has 7 sweeps for 3. |
 | Results of moved ranges go through the gateways | Every host dialled each new hot owner in mid-step. A far end that could not hold them for a stopped keeper is passed by. |

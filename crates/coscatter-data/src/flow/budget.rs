@@ -126,10 +126,9 @@ impl Budget {
         let slots = bytes.saturating_add(freed as u64).saturating_sub(wider) / slot_bytes;
         let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         // A band of all sweeps has the tables of a rank's own writes among its own.
-        let band = match routes.slots(tiling.sweeps()) <= slots + own / slot_bytes {
-            true => tiling.sweeps(),
-            false => (2..tiling.sweeps()).take_while(|&it| routes.slots(it) <= slots).last().unwrap_or(1),
-        };
+        let (sweeps, has_all) =
+            (u64::from(tiling.sweeps()), (slots + own / slot_bytes) / routes.sweep_slots());
+        let band = if has_all >= sweeps { sweeps } else { (slots / routes.sweep_slots()).max(1) } as u32;
         let mut budget =
             Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes, ..Budget::unplanned(spec) };
         if plan.exponents.is_open {

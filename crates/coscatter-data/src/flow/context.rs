@@ -139,7 +139,7 @@ impl Context {
 
     /// The slots that a merger can have open.
     pub fn band_slots(&self) -> u64 {
-        self.routes.slots(self.budget.band)
+        u64::from(self.budget.band) * self.routes.sweep_slots()
     }
 
     /// What a merger may take for buckets that it does not know to be crowded.

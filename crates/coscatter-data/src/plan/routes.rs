@@ -57,14 +57,13 @@ pub struct Routes {
     pub tiling: Tiling,
     /// In the order of their cells.
     moves: Vec<Move>,
-    /// The most slots that a merger takes from others in one sweep, in two that follow each other, and so on.
-    most_moved_slots: Vec<u64>,
+    most_moved_slots: u64,
 }
 
 impl Routes {
     /// Every tile is merged by its owner.
     pub fn direct(tiling: Tiling) -> Routes {
-        Routes { tiling, moves: Vec::new(), most_moved_slots: Vec::new() }
+        Routes { tiling, moves: Vec::new(), most_moved_slots: 0 }
     }
 
     /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
@@ -97,19 +96,7 @@ impl Routes {
                 }
             }
         }
-        let (sweeps, taken) = (if taken.is_empty() { 0 } else { tiling.sweeps() }, Vec::from_iter(taken));
-        let mut most_moved_slots = vec![0; sweeps as usize];
-        for (at, &((merger, first), _)) in taken.iter().enumerate() {
-            let mut sum = 0;
-            for &((_, sweep), slots) in taken[at..].iter().take_while(|it| it.0.0 == merger) {
-                sum += slots;
-                let most = &mut most_moved_slots[(sweep - first) as usize];
-                *most = sum.max(*most);
-            }
-        }
-        (1..most_moved_slots.len())
-            .for_each(|at| most_moved_slots[at] = most_moved_slots[at].max(most_moved_slots[at - 1]));
-        Ok(Routes { tiling, moves, most_moved_slots })
+        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0) })
     }
 
     /// Whether every tile is merged by its owner.
@@ -117,10 +104,9 @@ impl Routes {
         self.moves.is_empty()
     }
 
-    /// The most slots that any merger needs for so many consecutive sweeps.
-    pub fn slots(&self, sweeps: u32) -> u64 {
-        let moved = self.most_moved_slots[..self.most_moved_slots.len().min(sweeps as usize)].last();
-        u64::from(sweeps) * self.tiling.sweep_values() + moved.unwrap_or(&0)
+    /// The most slots that any merger needs for one sweep.
+    pub fn sweep_slots(&self) -> u64 {
+        self.tiling.sweep_values() + self.most_moved_slots
     }
 
     /// The one of [`ranges_of`](Self::ranges_of) that holds `offset`, if the block has a value there.

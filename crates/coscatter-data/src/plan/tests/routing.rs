@@ -162,18 +162,8 @@ fn check_every_bucket(routes: &Routes, allowed_slots: u64) {
         }
         assert_eq!(end, tiling.layout().values_of(owner).clamp(start, start + tiling.slots() as u64));
     }
-    for &(merger, first) in taken.keys() {
-        let mut moved = 0;
-        for (&(_, sweep), slots) in taken.range((merger, first)..(merger, u32::MAX)) {
-            moved += slots;
-            assert!(
-                u64::from(sweep + 1 - first) * tiling.sweep_values() + moved
-                    <= routes.slots(sweep + 1 - first)
-            );
-        }
-    }
     let most = taken.into_values().max().unwrap_or(0);
-    assert!(most <= allowed_slots && tiling.sweep_values() + most <= routes.slots(1));
+    assert!(most <= allowed_slots && tiling.sweep_values() + most <= routes.sweep_slots());
 }
 
 /// Tiles of the usual size, and room for all that a plan moves.
