@@ -14,6 +14,7 @@ const MOST_FAR_ARITY: usize = 16;
 const VOTERS: usize = 5;
 /// A rank with so many connections to other hosts can still give each a long window, and the ranks of a host have about as many each.
 const GATEWAY_PEERS: usize = 32;
+const FEW_PEERS: usize = 16;
 
 /// Ranks with equal host names share one link, and can share memory.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -219,6 +220,11 @@ impl Topology {
     /// No rank is the far end of more connections.
     pub fn most_gateway_peers(&self) -> usize {
         self.hosts().div_ceil(self.members.iter().map(Vec::len).fold(self.ranks_a_connection(), usize::min))
+    }
+
+    /// Whether those are so few that a connection's next turn comes before any answer to its last can.
+    pub fn has_few_peers(&self) -> bool {
+        self.hosts() <= FEW_PEERS
     }
 
     /// The next rank on the way from `from` to `to`, keeping to one host or one rail at a time.

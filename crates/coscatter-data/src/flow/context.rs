@@ -1,7 +1,7 @@
 //! What all the stages of one rank's exchange know: the routes, and who talks to whom.
 
 use super::budget::{self, Budget};
-use super::credit::{FEW_PEERS, Grant};
+use super::credit::Grant;
 use super::error::ExchangeError;
 use crate::combine::Entry;
 use crate::plan::{Bucket, Plan, Routes};
@@ -99,8 +99,8 @@ impl Context {
             self.budget.lap = self.budget.band;
         }
         self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, Grant::MOST_CYCLES / self.sweeps());
-        self.budget.is_paired =
-            self.peers > FEW_PEERS && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);
+        self.budget.is_paired = !self.topology().has_few_peers()
+            && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);
     }
 
     /// The sweeps of the lap that holds `sweep`. A lap lies within one band.

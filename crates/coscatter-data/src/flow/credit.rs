@@ -19,8 +19,6 @@ const FAST_BYTES: usize = 2 << 20;
 const MOST_COST: usize = 500 << 10;
 /// A peer's least share of [`FAST_BYTES`] holds two of a fast link's messages.
 const LEAST_FAST_BYTES: usize = 260 << 10;
-/// Among so few, a connection's next turn comes before its credit can. So it needs two messages in flight, and prompt credit.
-pub(crate) const FEW_PEERS: usize = 16;
 
 /// From its lowest bit: whether the sender asks for credit, credit for the other way, and the sender's cycle in the schedule.
 /// It is filled in as its message leaves.
@@ -67,7 +65,8 @@ pub(crate) struct Credit {
 impl Credit {
     pub fn new(context: &Context) -> Credit {
         let bytes = context.settings.job_config.credit_bytes(context.peers);
-        let has_few_peers = context.peers <= FEW_PEERS;
+        // Each of few connections needs two messages in flight, and prompt credit.
+        let has_few_peers = context.topology().has_few_peers();
         Credit {
             has_few_peers,
             limit: if context.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes },
