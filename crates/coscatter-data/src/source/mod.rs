@@ -86,6 +86,7 @@ pub(crate) struct Kept {
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
+    link_is_slow: bool,
     /// Gathers keep their own, so that steps of both kinds don't undo each other's.
     gather_claims: Claims,
     gather_neighbourhood: Neighbourhood,
@@ -116,6 +117,7 @@ pub(crate) struct Source {
     /// Whether it may hand over before there is a plan.
     pub is_early: bool,
     neighbourhood: Neighbourhood,
+    link_is_slow: bool,
     own: Own,
     /// What the pool has given up to accumulators.
     pub ceded_bytes: usize,
@@ -138,7 +140,10 @@ impl Source {
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
         pattern: Option<(Arc<Order>, bool)>,
-        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, .. }): (
+            Arc<Region>,
+            &mut Kept,
+        ),
     ) -> Source {
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
         let expected = input.expected_values();
@@ -152,6 +157,10 @@ impl Source {
         } else {
             None
         };
+        // A reader has no scan, and so holds up the plan. With much to send over a slow link, that costs more than it saves.
+        let is_held_by_link =
+            |it: &Reader| *link_is_slow && it.expected_values(values) > Pool::capacity(pool_bytes) / 2;
+        let reader = reader.filter(|it| expected.is_some() || !is_held_by_link(it));
         let values = reader.as_ref().map_or(values, |reader| reader.expected_values(values));
         let is_chunked = expected.is_some() || reader.is_some();
         let is_early =
@@ -187,6 +196,7 @@ impl Source {
             source_report: None,
             is_early,
             neighbourhood: neighbourhood.next_round(),
+            link_is_slow: false,
             own: Own::default(),
             ceded_bytes,
             reader,
@@ -227,6 +237,7 @@ impl Source {
             return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
         }
         self.pool.prefault();
+        self.link_is_slow = !outbox.link.is_fast && context.topology().hosts() > 1;
         let mut worked = false;
         if self.lot.is_none() && (self.holds_input() || self.rest.is_some()) {
             let staged;
@@ -518,6 +529,7 @@ impl Source {
     pub fn end(mut self, kept: &mut Kept) {
         (kept.buffers, kept.neighbourhood) = (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
         self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
+        kept.link_is_slow = self.link_is_slow;
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

@@ -124,3 +124,20 @@ fn tables_that_outliers_have_widened_do_not_pile_up() {
         stats.peak_buffer_bytes
     );
 }
+
+#[test]
+fn they_go_through_the_pool_once_the_link_is_known_to_be_slow_and_has_much_to_send() {
+    // Four fifths of rank 0's writes are its own.
+    let aim =
+        |_, random| random % if coscatter_base::mix(random).is_multiple_of(4) { 90_000 } else { 15_000 };
+    for (link, is_pooled) in [(Link::Slow, true), (Link::Fast, false)] {
+        let job = Job { writes: |rank| if rank == 0 { 150_000 } else { 100 }, aim, link, ..USUAL };
+        let mut workspaces = job.workspaces();
+        for has_tables in [true, !is_pooled] {
+            let mut running = Running::new(job, workspaces, |rank| Box::new(job.input(rank)));
+            running.settle(&mut |_, _| {}).unwrap();
+            assert_eq!(running.plan.own_bytes > 0, has_tables, "{link:?}");
+            workspaces = running.finish().1;
+        }
+    }
+}
