@@ -1,6 +1,6 @@
 # A pairwise schedule, with credit for the bound
 
-**Decision.** A rank with over 16 peers on a slow link trades in pairs, and may have only a window of turns open that its partners have not reached (`flow/schedule.rs`).
+**Decision.** Among over 16 hosts, a rank on a slow link trades in pairs, and may have only a window of turns open that its partners have not reached (`flow/schedule.rs`).
 **Credit stays**: it costs no time that we could measure, and it alone bounds memory for any input. What made the trial fast was its schedule, and not its lack of credit.
 
 | option | time | what else | kept as |
@@ -56,6 +56,35 @@ Its gain is in the tail: 0.2 to 0.3 s against 0.4 to 0.7. With 4 turns open a ho
 | `40x8 120 storm 2e6 8e7` | 1.42, 1.22 | | 1.38, 1.17 | | |
 | `120x1 25 storm 4e6 3e7` | 1.24 | 1.20 | 1.20 | 1.20 | |
 | `62x1 25 zipf 1e7 3e7` | 1.45 | 1.34 | 1.35 | 1.41 | |
+
+With a draft of the new throttle, on the busy machine, the second and third steps took 1.21 and 1.22 without the schedule, 1.15 and 1.07 with it, and 1.09 twice with 0.36 of that throttle's window.
+
+## The plan must be finer
+
+A turn lasts as long as its longer message. A taker got a phase's ranges in one sweep, up to five times its share of that, and under the schedule all its partners waited for it.
+First and second steps of `62x1 25 W 1e7 3e7`, on the busy machine, with that draft:
+
+| | wide-shore | zipf | graph |
+|---|---|---|---|
+| 8 phases | 1.33, 1.31 | 1.43, 1.27 | 1.37, 1.27 |
+| 8 phases, each of which is one lap | 1.26, 1.26 | 1.27, 1.29 | 1.30, 1.18 |
+| **a phase for each of the 30 sweeps** | 1.10, 1.08 | 1.34, 1.30 | 1.26, 1.20 |
+
+That trial also made the summary finer, and the code does not. It has a phase for each 1% that moves, in jobs of 17 hosts to 1,024 ranks: wide-shore on 40 hosts took 1.14 and 1.08, where it had taken 1.32 and 1.18.
+Larger jobs keep their eight phases, for the plan's size. **A wide shore was not timed in those**, and with one or two ranks a host the schedule may cost it time.
+
+Under a power law, the rank that owns the hot cells read its input by the way for own writes, which has no scan. The plan waited 0.6 s for it. Once its link is known to be slow, such a rank now takes the usual way.
+
+## At full size
+
+**The model's bars are missed.** Our only run of it after these changes was spoilt: the machine's cores were taken for 90 to 1,000 s a job, and two jobs of six ran out of time. It had the draft throttle, and eight phases.
+Storm took 1.25 and 1.42 floors, wide-shore 1.41 and 1.32, zipf 1.71 and 1.61, and graph 1.77 and 1.65. In storm's second step 34 equal hosts had been spared, for that noise.
+
+`report_ends_in_the_model` gives what the plan alone allows. With eight phases, the last link could end 1.04, 1.07, 1.10 and 1.14 times as late as the mean one.
+The mean link needs 0.99, 0.98, 1.06 and 1.05 floors with its headers. So storm's bar leaves 0.9 s for the head and the tail, and zipf's and graph's 1 s, where zipf's cores are full for the first 3 s.
+
+On 256 real hosts the median link was 99% full, and the step was the processor time of the host that had lost most of its cores. 5.3% of the bytes were still dropped, and a host sent 50 packets a MB, where 64 hosts had sent 36.
+So short turns may cost more than they gain there.
 
 ## Why the schedule does not replace credit
 
