@@ -202,9 +202,10 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
                 if to.0 < on_host {
                     let reader = &mut all[to.index()].0;
                     timed(&mut aggregator, || reader.handle((me, Some(pool.clone())), &body).unwrap());
-                } else if let (Message::Data(_), records) = Message::read(&body).unwrap() {
+                } else if let (Message::Data(grant), records) = Message::read(&body).unwrap() {
                     (bytes_sent, messages_sent) = (bytes_sent + bytes.len(), messages_sent + 1);
-                    all[at].0.routed.outbox.take_credit(to, Grant::new(Grant::MOST_BYTES, false));
+                    let (exchange, answer) = (&mut all[at].0, Grant::new(Grant::MOST_BYTES, false));
+                    exchange.routed.outbox.take_grant(&exchange.context, to, answer.in_cycle(grant.cycle()));
                     timed(&mut merger, || stand_in.merge(to, records));
                 }
             }
