@@ -112,6 +112,8 @@ pub(crate) struct Outbox {
     schedule: Schedule,
     /// That of the entries which the aggregator is making.
     pub place: Place,
+    /// Whether the source or the aggregator had work in the last turn of the engine, which another then follows.
+    pub is_being_fed: bool,
     /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
     pub merged_for_neighbours: Vec<(Rank, usize)>,
     is_gather: bool,
@@ -146,6 +148,7 @@ impl Outbox {
             credit: Credit::new(context),
             schedule: Schedule::default(),
             place: Place::default(),
+            is_being_fed: false,
             merged_for_neighbours: Vec::new(),
             is_gather: context.is_gather,
             record_cost: match context.topology().ranks_a_connection() {
@@ -266,6 +269,9 @@ impl Outbox {
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
         let Some(&Waiting { cost, place, .. }) = stream.messages.front() else { return };
+        if self.schedule.is_behind((place, to)) {
+            return;
+        }
         stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
         if stream.is_ready {
             self.clock += 1;
@@ -366,7 +372,8 @@ impl Outbox {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }
             let next = self.ready[ENTRIES].peek().map(|&Reverse((place, ..))| place);
-            if let Some((place, to)) = self.schedule.answer(next) {
+            if let Some((place, to)) = self.schedule.answer(next.or(self.is_being_fed.then_some(self.place)))
+            {
                 let grant = self.credit.grant(to, false).in_cycle(place.cycle);
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }

@@ -5,7 +5,8 @@
 //! that with its own entries, or alone if it has none that could leave. A turn without entries costs nothing, and a host that has
 //! stopped is one open turn.
 //!
-//! Invariant: a rank keeps a partner waiting only behind an earlier message that has its credit. So the earliest of those can always leave.
+//! Invariant: a rank keeps a partner waiting only while it makes entries, or behind an earlier message that is ready. So the earliest
+//! of those can always leave.
 
 use super::context::Context;
 use coscatter_base::{Host, Rank};
@@ -50,6 +51,11 @@ impl Schedule {
         let window = FEWEST_OPEN.max((OPEN_PART * window_bytes as f32) as usize / bytes + 1);
         self.open.range(..(place, Rank(0))).nth(window + self.awaited.len() - 1).is_none()
             || self.partners.get(&to).is_some_and(|it| place <= it.told.max(it.heard))
+    }
+
+    /// Whether a partner has yet to reach the turn before this one. Its cores then need their time for sending.
+    pub fn is_behind(&self, (place, to): (Place, Rank)) -> bool {
+        self.partners.get(&to).is_some_and(|it| it.heard < it.told && it.told < place)
     }
 
     pub fn send(&mut self, (place, to): (Place, Rank)) {

@@ -282,6 +282,7 @@ impl Exchange {
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
         has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
+        outbox.is_being_fed = has_fed_link;
         worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
         let may_lead = !has_fed_link || outbox.link.is_fast;

@@ -187,12 +187,19 @@ fn a_host_runs_no_further_ahead_of_its_partners_than_its_window() {
 }
 
 #[test]
-fn a_host_whose_link_has_stalled_holds_up_no_entries_between_the_others() {
+fn a_host_whose_link_has_stalled_is_sent_one_turn_and_holds_up_no_entries_between_the_others() {
     let mut running = paired();
     running.stalled = Some(Rank(7));
     running.settle(&mut |_, _| {}).unwrap();
-    let holds = |rank: &usize| running.members[*rank].exchange.routed.outbox.bytes() > 0;
-    assert_eq!(Vec::from_iter((0..20).filter(holds)), [7]);
+    for exchange in running.members.iter().map(|it| &it.exchange).filter(|it| it.context.me() != Rank(7)) {
+        // It has been sent one turn, though its credit covers all.
+        assert!(!exchange.is_awaited() && exchange.routed.outbox.stats.credit_stalls == 0);
+        assert_eq!(Vec::from_iter(exchange.debtors()), [Rank(7)]);
+        assert!(
+            exchange.routed.outbox.bytes() < 200_000 / 20 * 8,
+            "it holds more than the rest for one host"
+        );
+    }
     (running.stalled, running.members[7].is_idle) = (None, false);
     running.finish();
 }
