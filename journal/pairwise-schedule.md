@@ -59,6 +59,24 @@ Its gain is in the tail: 0.2 to 0.3 s against 0.4 to 0.7. With 4 turns open a ho
 
 With a draft of the new throttle, on the busy machine, the second and third steps took 1.21 and 1.22 without the schedule, 1.15 and 1.07 with it, and 1.09 twice with 0.36 of that throttle's window.
 
+**What it costs**, under the new throttle, in one job each on the busy machine: `unequal` on 20 hosts took 0.96 floors for 0.93. Steps of a quarter of a second (`24x1 500 storm 2e6 4e7`) took 1.7 for 1.6,
+since each turn waits for a partner that lacks a core. With three pairs cut, steps took 1.33 and 1.10, for 1.51 and 1.26.
+
+## A host that is behind is sent one turn
+
+A real host whose cores were taken went on receiving at 90% of its link while it sent nothing. Now it answers no turn while its pass runs, and its partners keep their further turns for it. One job each, busy machine, old throttle:
+
+| steps, with the first | sent a window of credit | **sent one turn** |
+|---|---|---|
+| no fault | 1.17, 1.13 | 1.17, 1.13 |
+| pauses of 0.5 s | 1.21, 1.21 | 1.14, 1.15 |
+| one host runs for about 20 ms in 270 | 1.28, 1.16 | 1.27, 1.37 |
+| for about 10 in 280 | 1.54, 1.59, 1.39 | 1.41, 1.23, 1.43 |
+| 0.5% of packets lost | 1.21, 1.23 | 1.15, 1.16 |
+| three pairs cut | 1.47, 1.11 | 1.64, 1.15 |
+
+That is a small gain, and near the noise. It has not run on real hosts.
+
 ## The plan must be finer
 
 A turn lasts as long as its longer message. A taker got a phase's ranges in one sweep, up to five times its share of that, and under the schedule all its partners waited for it.
