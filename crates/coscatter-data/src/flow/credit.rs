@@ -56,7 +56,7 @@ pub(crate) struct Credit {
     limit: usize,
     /// The most that a message may cost.
     pub most_cost: usize,
-    pub has_few_peers: bool,
+    has_few_peers: bool,
     accounts: BTreeMap<Rank, Account>,
     /// The peers that have asked, and have earned something.
     due: BTreeSet<Rank>,

@@ -248,12 +248,7 @@ impl Outbox {
 
     /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
-        // A message that is ready will make room, and the connection's turn then goes on.
-        let goes_on = !self.link.is_fast
-            && !self.credit.has_few_peers
-            && self.is_full()
-            && !self.ready[ENTRIES].is_empty();
-        self.flush_but(self.filling.filter(|_| goes_on));
+        self.flush_but(None);
     }
 
     fn flush_but(&mut self, filling: Option<Rank>) {
