@@ -54,9 +54,11 @@ impl Turn {
     }
 
     /// Its place in the schedule, if the round has one. Its pass began with the sweep `first`, which may lie within its lap.
-    pub fn place(&self, context: &Context, first: u32) -> Place {
+    pub fn place(&self, context: &Context, first: u32, merger: Rank) -> Place {
+        // A turn that was read before the plan came has another order of hosts.
+        let pairing = schedule::pairing(context, context.topology().host(merger));
         let cycle = (self.lap.max(first) * context.budget.turns + self.nth + 1) as u16;
-        if context.budget.is_paired { Place { cycle, pairing: self.hosts_on } } else { Place::default() }
+        if context.budget.is_paired { Place { cycle, pairing } } else { Place::default() }
     }
 }
 

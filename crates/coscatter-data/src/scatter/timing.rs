@@ -232,7 +232,10 @@ fn run_one_host(step: &Tidewater) -> (Vec<Exchange>, usize, usize) {
 }
 
 /// By host: its connections for entries, for the tree, and for the results and copies of a stored round.
-fn connections(Exchange { context, owner: stage, .. }: &Exchange) -> Vec<usize> {
+fn connections(Exchange { context, owner: stage, routed, .. }: &mut Exchange) -> Vec<usize> {
+    context.settings.job_config.durability = Durability::Stored;
+    stage.reroute(context, &mut Outbox::new(context, Vec::new(), routed.outbox.buffers.clone()));
+    let (context, stage) = (&*context, &*stage);
     let (topology, mut others) = (context.topology(), BTreeSet::new());
     for owner in topology.ranks() {
         let mergers = context.routes.ranges_of(owner).into_iter().map(|(_, merger)| merger);
@@ -266,12 +269,12 @@ fn report_counts_at_scale() {
     for (hosts, ranks_each) in [(256, 8), (1024, 2), (2048, 8)] {
         println!("\n{hosts} hosts of {ranks_each} ranks");
         let step = bad_step(hosts, ranks_each);
-        let ((exchanges, messages, bytes), loads) = (run_one_host(&step), step.counts(Policy::Adaptive));
+        let ((mut exchanges, messages, bytes), loads) = (run_one_host(&step), step.counts(Policy::Adaptive));
+        let mut connections = connections(&mut exchanges[0]);
         let (context, cells) = (&exchanges[0].context, step.job.layout.cells() as f64);
         let distinct =
             |cells: f64, part: f64| cells * -(-part * (WRITES as usize * ranks_each) as f64 / cells).exp_m1();
         let floor = 8.0 * (distinct(cells / 1000.0, 0.3) + distinct(cells, 0.7)) * (1.0 - 1.0 / hosts as f64);
-        let mut connections = connections(&exchanges[0]);
         connections.sort_unstable();
         println!(
             "a host sends {messages} messages of entries, and {:.3} floors; a window is {} kB, and a lap {} sweeps",

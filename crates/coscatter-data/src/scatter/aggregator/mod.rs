@@ -51,7 +51,7 @@ impl Aggregator {
             if self.last_turn.replace(turn).is_some_and(|last| turn < last) {
                 self.first_sweep = turn.sweep;
             }
-            outbox.place = turn.place(context, self.first_sweep);
+            outbox.place = turn.place(context, self.first_sweep, job.merger);
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();
