@@ -98,7 +98,8 @@ Under a power law, the rank that owns the hot cells read its input by the way fo
 **The model's bars are missed.** Our only run of it after these changes was spoilt: the machine's cores were taken for 90 to 1,000 s a job, and two jobs of six ran out of time. It had the draft throttle, and eight phases.
 Storm took 1.25 and 1.42 floors, wide-shore 1.41 and 1.32, zipf 1.71 and 1.61, and graph 1.77 and 1.65. In storm's second step 34 equal hosts had been spared, for that noise.
 
-`report_ends_in_the_model` gives what the plan alone allows. With eight phases, the last link could end 1.04, 1.07, 1.10 and 1.14 times as late as the mean one.
+`report_ends_in_the_model` gives what the plan alone allows. With eight phases, the last link could end 1.04, 1.07, 1.10 and 1.14 times as late as the mean one, and now 1.04, 1.04, 1.05 and 1.12.
+Graph's is its busiest link's total, which we did not improve.
 The mean link needs 0.99, 0.98, 1.06 and 1.05 floors with its headers. So storm's bar leaves 0.9 s for the head and the tail, and zipf's and graph's 1 s, where zipf's cores are full for the first 3 s.
 
 On 256 real hosts the median link was 99% full, and the step was the processor time of the host that had lost most of its cores. 5.3% of the bytes were still dropped, and a host sent 50 packets a MB, where 64 hosts had sent 36.
@@ -112,8 +113,28 @@ So short turns may cost more than they gain there.
 
 So `credit.rs` and `pace.rs` stay. `thin.rs` had long ceased to be a fork in the way of a write: it is the merger's list for nearly empty tiles.
 
+## Counts, and what breaks first
+
+`report_counts_at_scale`, with the day's changes to the passes too. The last job has eight times the cells, so each host has the work of the first.
+
+| | 256x8 | 1,024x2 | 2,048x8 | bar |
+|---|--:|--:|--:|--:|
+| messages a host: before; now | 3,831; 11,454 | 9,185; **7,150** | 61,358; 30,652 | 4,200 at 1,024x2 |
+| for each other host | 45 | 7 | 15 | |
+| connections of the host with most: before; now | 843; 284 | 1,201; 1,031 | 4,507; 2,074 | 2,100 |
+| bytes over the floor | 0.943 | 0.973 | 0.989, from 1.066 | 1.0 |
+| busiest link; merger | 1.015; 1.051 | 1.028; 1.053 | 1.016; 1.089 | 1.1 |
+
+With eight times the hosts, a host has 2.7 times the messages, under 8 times the connections, and 1.17 times the bytes. The bytes fell because such an input no longer streams. The merger's figure is one draw, and another had 1.15.
+A pair at 1,024x2 has a message for each of six passes, and one for the end of a band. So that bar needs four passes.
+
+**Credit breaks first.** The sockets' share is fixed, so a window shrinks with a rank's peers: 113 kB for 512, and 28 kB for 2,048. From about 256 peers a rank, a turn fills its window, and its credit needs a message of its own, which these counts leave out.
+Next comes the slowest host, since the worst of more hosts is worse, and none can lead it by more than a band.
+
 ## What failed
 
+- **A turn with another place at each end.** A gateway that read a span before the plan came kept the unplanned order of hosts for it, and that turn never closed. Nothing showed while it only took one open turn.
+  Once a late host was sent only one turn, over a quarter of the random jobs jammed.
 - **Keeping a host's gateways level.** Two fifths of the ranks had sent all at two thirds of the step, so we blamed the sharing of a link. Gateways that told each other their place did end together, and the step took 1.21.
   It is hosts that drift.
 - **A soft schedule.** A host that was ahead of the messages that it heard used only 0.3 or 0.5 of its window, and waited for nobody: 1.20 to 1.26. Half the window for all gave 1.21 and 1.26.
