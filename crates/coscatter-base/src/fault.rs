@@ -35,7 +35,8 @@ pub enum Fault {
     /// A rank has no memory or address space for its block, or for the round's work.
     #[error(
         "rank {rank} is out of memory or address space, and cannot allocate {bytes} bytes; \
-         use fewer cells, more ranks or a lower COSCATTER_BUDGET, or raise ulimit -v"
+         use fewer cells, more ranks or a lower COSCATTER_BUDGET, or raise ulimit -v; \
+         an accumulation of floats may need a higher budget instead"
     )]
     OutOfMemory { rank: Rank, bytes: u64 },
     /// What was sent is not what was merged, or a message made no sense.
