@@ -104,6 +104,29 @@ fn a_whole_restart_finds_a_block_that_is_only_in_folders_that_no_rank_has() {
 }
 
 #[test]
+fn a_whole_restart_that_can_annex_nothing_stops_before_any_rank_joins_if_it_passes_over_a_block() {
+    let (mut job, round) = ended_on_three();
+    // Nothing is annexed while a block is missing, and these two stores have rank 0's.
+    let folders = ["a/rank-0", "b/rank-2"].map(|it| job.folder.path().join(it));
+    let files = folders.iter().flat_map(|it| fs::read_dir(it).unwrap().flatten());
+    let blocks = files.filter(|file| file.file_name().to_string_lossy().starts_with("block-"));
+    let blocks = Vec::from_iter(blocks.map(|file| (file.path(), fs::read(file.path()).unwrap())));
+    blocks.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    start_astray(&mut job, &[1, 3]);
+    wait_until(|| job.has_answered(0) || job.has_answered(2));
+    let got = job.got(if job.has_answered(0) { 0 } else { 2 });
+    assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+    for rank in [1, 3, 4, 5].into_iter().filter(|&rank| job.has_answered(rank)) {
+        assert!(matches!(job.got(rank), Got::Other(_)), "rank {rank} has joined");
+    }
+    job.kill(&job.running());
+    blocks.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    start_astray(&mut job, &[]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
+#[test]
 fn a_whole_restart_does_not_pass_over_the_only_good_copy_of_a_block() {
     let (mut job, round) = ended_on_three();
     // Rank 3 loses an older round's blocks, which shows only as the ranks catch up.

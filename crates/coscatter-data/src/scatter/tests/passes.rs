@@ -244,6 +244,24 @@ impl Input for Turning {
 }
 
 #[test]
+fn floats_that_change_to_other_sizes_after_the_scan_are_bad_input_even_in_an_only_pass() {
+    let job = Job { ranks: 2, writes: |_| 400_000, cells: 6000, link: Link::Fast, ..USUAL };
+    let has_turned = Arc::<AtomicBool>::default();
+    let mut running = Running::new(job, job.workspaces(), |rank| {
+        let mut states = [job.input(rank), job.input(rank)];
+        states[1].1.iter_mut().for_each(|value| *value *= 1e200);
+        Box::new(Turning(states, has_turned.clone()))
+    });
+    // The plan is held back until both ranks have scanned their inputs.
+    running.awaited += 1;
+    running.settle(&mut |_, _| {}).unwrap();
+    has_turned.store(true, Relaxed);
+    (running.awaited, running.members[0].is_idle) = (0, false);
+    let ended = running.settle(&mut |_, _| {});
+    assert!(matches!(ended, Err(ExchangeError::BadInput(BadInput::Changed))), "{ended:?}");
+}
+
+#[test]
 fn the_least_change_after_the_first_pass_is_bad_input() {
     let changes: [fn(&mut Held); 6] = [
         |it| it.0[0] ^= 1,
