@@ -19,7 +19,7 @@ def recovery_limit(timeout):
 
 
 def is_short_pause(history, fault):
-    stalled = lambda: history.stalled(fault["begin"] - 0.2, fault["end"] + 0.5)
+    stalled = lambda: history.stalled(fault["begin"] - 0.2, fault["end"] + 0.5, disks=False)
     return fault["kind"] == "pause" and fault["end"] - fault["begin"] + stalled() < history.timeout
 
 

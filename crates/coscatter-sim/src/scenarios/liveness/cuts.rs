@@ -300,10 +300,13 @@ fn a_death_is_heard_within_1_s_after_44_ranks_have_sent_to_a_link_of_1_mbit_for_
     hears_a_death_while_44_ranks_send_to_a_slow_link(ms(20_000));
 }
 
-/// In the first seconds it can be late, as the known issue of a first large round says.
+/// The queue swings, and any change of timing changes which kills meet it. So each second has one.
 #[test]
 fn a_death_is_heard_within_1_s_at_other_times_while_44_ranks_send_to_a_link_of_1_mbit() {
-    [6, 11, 16]
-        .into_iter()
-        .for_each(|into| hears_a_death_while_44_ranks_send_to_a_slow_link(ms(1000 * into)));
+    let kill = |into: u64| hears_a_death_while_44_ranks_send_to_a_slow_link(ms(1000 * into));
+    std::thread::scope(|scope| {
+        for first in 3..7 {
+            scope.spawn(move || (first..20).step_by(4).for_each(kill));
+        }
+    });
 }
