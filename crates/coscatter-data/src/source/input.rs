@@ -78,7 +78,9 @@ impl Batch {
         Onlookers { checksum, observer, outliers, sieve }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
-        let count = self.locate::<L>((writes, first), (tiling, window.is_some()), checksum.as_deref_mut())?;
+        // A sieve needs the same batches in every pass, whatever its window.
+        let is_long = window.is_some() && sieve.is_none();
+        let count = self.locate::<L>((writes, first), (tiling, is_long), checksum.as_deref_mut())?;
         let (cells, range) =
             (&cast_slice::<_, L>(&self.cells)[..count], first * components..(first + count) * components);
         let (values, positions) =
@@ -134,7 +136,7 @@ impl Batch {
     fn locate<L: Lane>(
         &mut self,
         (writes, first): (&Writes, usize),
-        (tiling, is_filtered): (&Tiling, bool),
+        (tiling, is_long): (&Tiling, bool),
         mut checksum: Option<&mut Checksum>,
     ) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
@@ -142,7 +144,7 @@ impl Batch {
         #[cfg(target_arch = "x86_64")]
         if let Some(flat) = super::x86::Flat::of(writes, tiling).filter(|_| size_of::<L>() == 4) {
             let odd = checksum.as_ref().map_or(0, |it| it.rest_of_group());
-            let most = if odd > 0 { 0 } else { count.min(if is_filtered { 4 * BATCH } else { 2 * BATCH }) };
+            let most = if odd > 0 { 0 } else { count.min(if is_long { 4 * BATCH } else { 2 * BATCH }) };
             let to = (&mut cast_slice_mut(&mut self.cells)[..most], cast_slice_mut(&mut self.positions));
             match flat.read(first, checksum.as_deref_mut(), to) {
                 0 if odd > 0 => count = count.min(odd),

@@ -1,4 +1,6 @@
 //! Answers at once a gather's indices of the rank's own block, so that they are never staged.
+//!
+//! Invariant: all passes cut the indices into the same batches. It decides for each batch, and only the first pass answers.
 
 use crate::plan::Lane;
 use coscatter_os::cpu::prefetch;

@@ -97,6 +97,16 @@ fn an_output_larger_than_the_cache_is_right_in_one_pass_and_in_several() {
 }
 
 #[test]
+fn all_passes_agree_on_which_own_cells_are_answered_at_once_if_about_a_quarter_are_own() {
+    let reads: [fn(u32) -> u64; 4] = [|_| 30_000, |_| 50_001, |_| 120_000, |_| 400_000];
+    for seed in 0..24 {
+        let (reads, cells) = (reads[seed as usize % 4], [16_000, 2_000_000][seed as usize / 4 % 2]);
+        let link_is_fast = [None, Some(true), Some(false)][seed as usize / 8];
+        Job { ranks: 4, reads, cells, link_is_fast, seed, ..USUAL }.run();
+    }
+}
+
+#[test]
 fn on_a_slow_link_a_host_asks_once_for_each_distinct_cell_of_other_hosts_however_many_passes_that_takes() {
     for (seed, aim) in (0..).zip([USUAL.aim, storm, zipf, halo]) {
         for reads in [USUAL.reads, |_| 900, |rank| 20_000 + 8000 * u64::from(rank)] {
