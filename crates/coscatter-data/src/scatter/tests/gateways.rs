@@ -203,3 +203,28 @@ fn a_host_whose_link_has_stalled_is_sent_one_turn_and_holds_up_no_entries_betwee
     (running.stalled, running.members[7].is_idle) = (None, false);
     running.finish();
 }
+
+/// The entries are so many that few turns can be open, and some are handed over before the plan comes.
+#[test]
+fn no_job_jams_on_the_schedule_whatever_its_hosts_and_links() {
+    let shapes: [fn(u32) -> u32; 5] =
+        [|rank| rank, |rank| rank / 2, |rank| rank % 18, |rank| rank % 35, |rank| rank.min(18)];
+    let writes: [fn(u32) -> u64; 4] =
+        [|_| 60_000, |_| 25_000, |rank| [0, 5, 90_000][rank as usize % 3], |rank| 3000 * u64::from(rank)];
+    for seed in 0..20 {
+        let pick = |salt: u64, bound: u64| (coscatter_base::mix(seed * 77 + salt) % bound) as usize;
+        let (ranks, any) = ([19, 36, 29, 50, 26][pick(0, 5)], any_job(seed));
+        let job = Job {
+            ranks,
+            host: shapes[pick(0, 5)],
+            writes: writes[pick(1, 4)],
+            cells: [2_000_000, 300_000, 1 << 34][pick(2, 3)],
+            budget_bytes: [1, 2, 8, 64][pick(3, 4)] << 20,
+            aim: [USUAL.aim, any.aim][pick(4, 2)],
+            binades: 0,
+            link: [Link::Slow, Link::Slow, Link::Changing][pick(5, 3)],
+            ..any
+        };
+        start(job, [u64::from(ranks) * 200_000, 1 << 27, 1 << 50][pick(6, 3)]).finish();
+    }
+}
