@@ -13,7 +13,8 @@ const QUEUE_S: f64 = 0.02;
 const MOST_EXTRA_S: f64 = 0.04;
 /// More than a packet takes a link of 1 Mbit/s.
 const HARMLESS_S: f64 = 0.0125;
-/// A link that carries this much gets all of that.
+/// A link that carries this much would get all of that, but gets only so long. Receivers' queues overflow before the best frame waits longer.
+const MOST_AMPLE_S: f64 = 0.0125;
 const AMPLE_BYTES_PER_S: f64 = 20e6;
 /// On a slower one, acknowledgements come in bunches, and the queue would swing with them. So a window is spread over this part
 /// of its round trip. A rank that is late may catch up by so much.
@@ -155,7 +156,7 @@ impl Outlet {
         self.back_s += ((trip.took_s - trip.wait_s).min(MOST_BACK_S) - self.back_s) / 8.0;
         let own_s = trip.took_s * trip.bytes / self.window_bytes() as f64 / self.ranks_on_host;
         let ample_s = MOST_EXTRA_S * inflow_per_s * self.ranks_on_host / AMPLE_BYTES_PER_S;
-        let allowed_s = QUEUE_S + (own_s + ample_s).min(MOST_EXTRA_S);
+        let allowed_s = QUEUE_S + (own_s + ample_s.min(MOST_AMPLE_S)).min(MOST_EXTRA_S);
         self.window.judge(now, trip, place.usage, [allowed_s, inflow_per_s], true);
         let (first, has_second, frames) = self.witnesses.get_or_insert((peer, false, 0));
         (*has_second, *frames) = (*has_second || *first != peer, frames.saturating_add(1));
