@@ -10,6 +10,8 @@ use std::ops::Range;
 
 /// The smallest table of accumulators.
 pub const FEWEST_SLOTS: u64 = 64;
+/// The part of a merger's share that the unmerged entries of one bucket may add to it.
+const SPARE_SHARE: f64 = 0.15;
 
 /// Consecutive values of one tile that one rank merges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,12 +60,14 @@ pub struct Routes {
     /// In the order of their cells.
     moves: Vec<Move>,
     most_moved_slots: u64,
+    /// The merged entries that a plan with moves expects for one merger.
+    share: Option<f64>,
 }
 
 impl Routes {
     /// Every tile is merged by its owner.
     pub fn direct(tiling: Tiling) -> Routes {
-        Routes { tiling, moves: Vec::new(), most_moved_slots: 0 }
+        Routes { tiling, moves: Vec::new(), most_moved_slots: 0, share: None }
     }
 
     /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
@@ -96,7 +100,9 @@ impl Routes {
                 }
             }
         }
-        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0) })
+        let share =
+            (plan.entries > 0 && !moves.is_empty()).then(|| plan.entries as f64 / layout.ranks() as f64);
+        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0), share })
     }
 
     /// Whether every tile is merged by its owner.
@@ -164,9 +170,17 @@ impl Routes {
         self.moves.iter().map(|it| (it.owner, it.merger, it.offsets.end - it.offsets.start))
     }
 
-    /// Whether others merge any of `owner`'s block.
-    pub fn relieves(&self, owner: Rank) -> bool {
-        self.moves_from(owner).next().is_some()
+    /// From so many entries on, one of `hosts` must merge what it has for `bucket`, however fast its link is.
+    ///
+    /// The plan has balanced merged entries. As they are, those of a block that it relieves would overload their mergers.
+    /// So would those of a few hot cells, which it has left with their owner.
+    pub fn overloading_entries(&self, bucket: &Bucket, hosts: usize) -> Option<usize> {
+        if self.moves_from(bucket.owner).next().is_some() {
+            return Some(0);
+        }
+        let layout = self.tiling.layout();
+        let part = bucket.width as f64 / (layout.largest_block() as f64 * f64::from(layout.components()));
+        Some((self.share? / hosts as f64 * (part + SPARE_SHARE)) as usize)
     }
 
     fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {

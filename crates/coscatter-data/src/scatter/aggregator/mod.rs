@@ -118,8 +118,11 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
     Some(context.bucket(position).and_then(|bucket| {
         // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
         let fewest = FEWEST_ENCODED.min(bucket.width + 1);
-        // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
-        let is_raw = (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
+        let is_light = || {
+            let too_many = context.routes.overloading_entries(&bucket, context.topology().hosts());
+            too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
+        };
+        let is_raw = (outbox.pace() == Pace::Raw && is_light())
             || bucket.is_thin()
             || inboxes[stage].count(turn, fewest) < fewest;
         let header =
