@@ -121,7 +121,7 @@ with `check.py --skew 0.05 --faults`. **Neither had a violation**, nor with the 
 | | 16 machines, at `2833588` | 8 machines, at `50dcaae` |
 |---|---|---|
 | links, and length | 500 Mbit/s, 339 s | 100 Mbit/s, 163 s |
-| faults | [8](../docs/results/chaos-16x2-faults.jsonl): power losses of a host, of rank 0's, of a silent one and of all; a partition; a cut; a short and a long pause | [3](../docs/results/chaos-8x2-faults.jsonl): a power loss of rank 0's host; two voters' hosts partitioned off; a voter's machine replaced by an empty one |
+| faults | [8](results/chaos-16x2-faults.jsonl): power losses of a host, of rank 0's, of a silent one and of all; a partition; a cut; a short and a long pause | [3](results/chaos-8x2-faults.jsonl): a power loss of rank 0's host; two voters' hosts partitioned off; a voter's machine replaced by an empty one |
 | rounds committed, and failed | 10,599 and 808 | 2,151 and 327 |
 | of those, failed on purpose by the client | 729 | 176 |
 | blocks and reads checked | 501,686 and 125,948 | 69,295 and 28,428 |
@@ -135,11 +135,11 @@ otherwise. The replaced machine's records were copied off after its power loss. 
 That job's log of faults has no `fetch`, so its restarts were timed but not held against promise 9's limit.
 
 **A third job**, at `4d469e3`, followed the new [rule of succession](succession.md): 8 machines of 3 ranks at 100 Mbit/s, and
-[four faults](../docs/results/chaos-8x3-faults.jsonl). Rank 0's host lost power, two hosts were partitioned off, all lost power, and a
+[four faults](results/chaos-8x3-faults.jsonl). Rank 0's host lost power, two hosts were partitioned off, all lost power, and a
 machine was destroyed with its records and replaced. There was no violation in 2,232 commits, 285 failures, 109,166 blocks and 46,754 reads.
 Refusals came 0.47 s after the power loss and 10.3 s after a silence, and a commit at most 0.2 s after a restart.
 
-**A fourth**, at `d7cb086`, followed the [handover](handover.md), with the same shape and [the same four faults](../docs/results/chaos-8x3-handover-faults.jsonl). The replaced machine's
+**A fourth**, at `d7cb086`, followed the [handover](handover.md), with the same shape and [the same four faults](results/chaos-8x3-handover-faults.jsonl). The replaced machine's
 records were copied off first. There was no violation in 2,725 commits, 324 failures, 133,738 blocks and 54,624 reads. Refusals came at most 0.94 s after a power loss and 10.4 s after
 the partition, and a commit at most 0.35 s after a restart.
 

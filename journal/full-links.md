@@ -30,7 +30,7 @@ At full size the second data path was slower than the first, though its totals w
 writes a rank, which fit the pool: one pass, no pages to come back, and a hot stretch within a few ranks. Nor did we have a picture of links over time, only sums.
 `bench/model` keeps Tidewater's ratios of input to budget and of shore to host, and draws the kernel's counters.
 
-![4922cfc on 64 machines](../docs/plots/64-before.svg)
+![4922cfc on 64 machines](plots/64-before.svg)
 
 ## Each pass was a barrier
 
@@ -41,14 +41,14 @@ busy time, and for 50% under the old rule (`scale/pauses.rs`). A host can still 
 
 ## Then the link dipped at each pass
 
-![Passes of four fifths of the pool](../docs/plots/64-large-passes.svg)
+![Passes of four fifths of the pool](plots/64-large-passes.svg)
 
 The cores' spikes gave it away: a pass ended in a lump, when the one before had nearly left. It had four fifths of the pool, and pages that are not full took another
 tenth. Smaller passes helped less than we had calculated. The rest was [stripes](shared-pages.md): a pass stalled while any *one* reader's pages were out, and the ranks of a host
 don't share its link evenly. So a pass now takes other readers' pages while an eighth of the pool is free, if a slow link is waiting for it.
 The price is that a rank maps more of its neighbours' pools, which `top` shows and the bound does not count.
 
-![As it is](../docs/plots/64-after.svg)
+![As it is](plots/64-after.svg)
 
 What is left is cores. The slowest hosts are 85 to 90% busy over a whole step: a quarter of their time goes to the machines' tunnel, and a tenth to the passes.
 [Weights](weights.md) take a little off them.

@@ -2,7 +2,7 @@
 
 **Problem.** One machine can hold 2,048 ranks only with [tiny inputs](scale.md), and its times mean nothing. Whether a step
 of 82 billion writes keeps to its floor and its memory bound has to be seen on real machines.
-[docs/performance.md](../docs/performance.md#on-real-machines) has the commands and figures of the latest run. This page has the choices, the earlier runs, and what is open.
+[Another page](real-machines-of-0.1.md) has the commands and figures of the latest run. This page has the choices, the earlier runs, and what is open.
 **[The best run](#the-seventh-run-cores-and-then-the-slowest-host) took 1.33 times the floor, and [the latest](#the-eighth-run-slower-machines) 1.76 on slower machines. The aim is 1.25.**
 
 ## The first run: 64 hosts, not 256
@@ -156,8 +156,8 @@ they have an eighth of the peers, and their slowest is not as slow.
 
 A slip: the second half of the storm job and the later jobs had that second sampler beside them, and one host was profiled for 21 s of calm's first step.
 
-![Each step of the sixth run](../docs/plots/full-size-steps.svg)
-![Its links and cores](../docs/plots/full-size-load.svg)
+![Each step of the sixth run](plots/full-size-steps.svg)
+![Its links and cores](plots/full-size-load.svg)
 
 ## The seventh run: cores, and then the slowest host
 
@@ -172,7 +172,7 @@ Storm's steps over the floor, the job's first in brackets. Each job ran once, in
 | and the window follows the inflow (9f449b6) | (1.65) 1.35, 1.35 | |
 | **and a rank feeds its link before it merges ahead** (5bacaa3) | (1.54) 1.29, 1.34, 1.31 | 88% |
 
-![At ca669bd](../docs/plots/256-before.svg)
+![At ca669bd](plots/256-before.svg)
 
 **Four packets in five carried no data.** The median host's cores were 95% busy. On one, coscatter had 37% of them and the machines' tunnel as much. In 3 s it sent 3,400 packets of data, 2,600 of credit,
 3,100 of our acknowledgements and 6,500 of TCP's. Credit is shared among all hosts, which left 96 kB for each. So a tile's 53 kB went in two messages and earned a packet of credit, which was itself acknowledged twice.
@@ -193,14 +193,14 @@ A rank now sizes its window by the rate at which it *receives*, if that is highe
 **A slow host also merged whatever came, at the cost of its own sending.** On a slow link a merger now runs ahead of its oldest sweep only when its source and aggregator have nothing to do.
 Its senders have 254 others to serve meanwhile. At first this held only beyond 64 hosts, since a test of weights failed under it. That was [the weights' fault](weights.md#telling-a-slow-host-from-an-unlucky-one).
 
-![At 5bacaa3](../docs/plots/256-after.svg)
+![At 5bacaa3](plots/256-after.svg)
 
 **Why neither 64 machines nor the scale model showed these.** At 64 hosts credit is 384 kB. The model has cores to spare, equal hosts, and no tunnel that charges by the packet.
 
 ## The eighth run: slower machines
 
 It was to show that resends are gone, and that two changes tuned on one machine hold at this size. The first steps took 2.0 to 2.2 floors. So the seventh run's build ran next, and took 2.42 and 1.68:
-these machines were slower, and one of the changes was wrong. [Every step](../docs/performance.md#on-slower-machines-measured) is listed.
+these machines were slower, and one of the changes was wrong. [Every step](real-machines-of-0.1.md#on-slower-machines-measured) is listed.
 
 | build | steps after the first | resends in them | verdict |
 |---|---|---|---|
@@ -210,7 +210,7 @@ these machines were slower, and one of the changes was wrong. [Every step](../do
 | and no widening | 1.72, 1.70 | 0, 0 | It costs the scale model a tenth. |
 | **and only the window's fixed part widened** (c166b17) | 1.68, 1.73, 1.79 | 4, 0, 0 | Kept. |
 
-![With weights for three hosts at most](../docs/plots/256-few-weights.svg)
+![With weights for three hosts at most](plots/256-few-weights.svg)
 
 **Without its weight a slow host falls into receive livelock.** It takes in 90% of its link, which the kernel and the tunnel do before any program runs, and sends 3 to 10%. Credit lets that go on for
 a third of a step. Then all others stop until it has caught up. Nearly all resends were to or from two such hosts. No run on one machine shows it, since there the cores are pooled.
@@ -256,11 +256,11 @@ Figures beyond a bar are bold; the bars are for the adaptive policy. The links l
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | *the bar* | | | *1.5* | | *1.15* | *1.25* | *1* | *the bound* |
-| [storm](../docs/results/256x8-storm.jsonl): 0, the job's first | 41.8 | 28.3 | 1.48 | 1,692 | 1.02 | 1.07 | 0.0034 | 180 of 345 |
+| [storm](results/256x8-storm.jsonl): 0, the job's first | 41.8 | 28.3 | 1.48 | 1,692 | 1.02 | 1.07 | 0.0034 | 180 of 345 |
 | storm: 1 | 41.6 | 28.3 | 1.47 | 1,703 | 1.02 | 1.04 | 0.0033 | 187 of 345 |
 | storm: 2 | 41.8 | 28.3 | 1.48 | 1,695 | 1.02 | 1.15 | 0.0034 | 190 of 345 |
-| [calm](../docs/results/256x8-calm.jsonl): 0 | 52.6 | 38.7 | 1.36 | 2,259 | 1.00 | 1.00 | 0.0022 | 192 of 345 |
-| [a quarter of a storm, direct](../docs/results/256x8-quarter-direct.jsonl): 0 | 23.1 | 7.1 | **3.27** | 1,201 | **2.87** | **3.89** | 0.0000 | 159 of 278 |
+| [calm](results/256x8-calm.jsonl): 0 | 52.6 | 38.7 | 1.36 | 2,259 | 1.00 | 1.00 | 0.0022 | 192 of 345 |
+| [a quarter of a storm, direct](results/256x8-quarter-direct.jsonl): 0 | 23.1 | 7.1 | **3.27** | 1,201 | **2.87** | **3.89** | 0.0000 | 159 of 278 |
 
 - **Answers.** In each step about 260,000 cells were held against exact sums, and a fingerprint covered all cells, within
   rounding. None was wrong. Each full-size step had the same digest of the whole array as in the earlier run on 256 hosts, which took other routes.
@@ -289,7 +289,7 @@ The machine came back at once and reset its connections; one that stays silent i
 ### The rehearsal (measured)
 
 Just before, 1661da8 ran on 32 such machines with `--writes 5e6 --cells 2.5e8`, which gives parcels of the full size. Storm took 1.15 to 1.19 times its floor, and 1.22 when retried after a power loss.
-Its records were not kept. [An older rehearsal](../docs/results/16x8-storm.jsonl) had 16 machines.
+Its records were not kept. [An older rehearsal](results/16x8-storm.jsonl) had 16 machines.
 
 ### Earlier runs (measured)
 
@@ -298,33 +298,33 @@ A host lost power in step 3: all had the refusal within 2.0 s, and the next comm
 
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| [storm](../docs/results/256x8-storm-first.jsonl): 0, the job's first | 64.1 | 28.3 | **2.27** | 1,696 | 1.02 | 1.07 | 0.0034 | 175 of 345 |
+| [storm](results/256x8-storm-first.jsonl): 0, the job's first | 64.1 | 28.3 | **2.27** | 1,696 | 1.02 | 1.07 | 0.0034 | 175 of 345 |
 | storm: 1 | 62.9 | 28.3 | **2.22** | 1,707 | 1.02 | 1.04 | 0.0033 | 181 of 345 |
 | storm: 2 | 65.0 | 28.3 | **2.30** | 1,700 | 1.02 | 1.15 | 0.0034 | 178 of 345 |
 | storm: 3, retried | 62.3 | 28.3 | **2.20** | 1,703 | 1.02 | 1.05 | 0.0033 | 178 of 345 |
-| [calm](../docs/results/256x8-calm-first.jsonl): 0 | 66.6 | 38.7 | **1.72** | 2,268 | 1.00 | 1.00 | 0.0022 | 182 of 345 |
-| [storm, twice the budget](../docs/results/256x8-storm-512MiB.jsonl): 0 | 65.5 | 28.3 | **2.32** | 1,694 | 1.02 | 1.07 | 0.0034 | 335 of 601 |
-| [storm, direct](../docs/results/256x8-storm-direct.jsonl): 0 | 86.2 | 28.3 | **3.05** | 4,563 | **2.74** | **3.89** | 0.0000 | 188 of 345 |
+| [calm](results/256x8-calm-first.jsonl): 0 | 66.6 | 38.7 | **1.72** | 2,268 | 1.00 | 1.00 | 0.0022 | 182 of 345 |
+| [storm, twice the budget](results/256x8-storm-512MiB.jsonl): 0 | 65.5 | 28.3 | **2.32** | 1,694 | 1.02 | 1.07 | 0.0034 | 335 of 601 |
+| [storm, direct](results/256x8-storm-direct.jsonl): 0 | 86.2 | 28.3 | **3.05** | 4,563 | **2.74** | **3.89** | 0.0000 | 188 of 345 |
 
-![Links and cores during that storm job](../docs/plots/full-size-first-load.svg)
+![Links and cores during that storm job](plots/full-size-first-load.svg)
 
-That is its storm job, from each machine's own [counters](../docs/results/256x8-storm-first-load.csv). Between steps the cores make the next input.
+That is its storm job, from each machine's own [counters](results/256x8-storm-first-load.csv). Between steps the cores make the next input.
 The fourth burst is the step that the power loss ended.
 
 128 hosts of 4 cores and 16 ranks at 1000 Mbit/s give a rank the same cores, memory and bandwidth, but half as many links. At `2e8683c`, on other machines,
-with [their counters](../docs/results/128x16-storm-load.csv):
+with [their counters](results/128x16-storm-load.csv):
 
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | *the bar* | | | *1.5* | | *1.15* | *1.25* | *1* | *the bound* |
-| [storm](../docs/results/128x16-storm.jsonl): 0, the job's first | 43.2 | 26.6 | **1.62** | 3,155 | 1.02 | 1.07 | 0.0018 | 187 of 345 |
+| [storm](results/128x16-storm.jsonl): 0, the job's first | 43.2 | 26.6 | **1.62** | 3,155 | 1.02 | 1.07 | 0.0018 | 187 of 345 |
 | storm: 1 | 40.0 | 26.6 | **1.503** | 3,124 | 1.01 | 1.10 | 0.0018 | 193 of 345 |
 | storm: 2 | 39.5 | 26.6 | 1.48 | 3,126 | 1.01 | 1.07 | 0.0018 | 194 of 345 |
 | storm: 3, retried | 40.8 | 26.6 | **1.53** | 3,142 | 1.01 | 1.07 | 0.0018 | 194 of 345 |
-| [calm](../docs/results/128x16-calm.jsonl): 0 | 48.2 | 35.8 | 1.35 | 4,148 | 1.00 | 1.00 | 0.0013 | 197 of 345 |
-| [storm, direct](../docs/results/128x16-storm-direct.jsonl): 0 | 50.9 | 26.6 | **1.92** | 5,246 | **1.69** | **2.53** | 0.0000 | 191 of 345 |
+| [calm](results/128x16-calm.jsonl): 0 | 48.2 | 35.8 | 1.35 | 4,148 | 1.00 | 1.00 | 0.0013 | 197 of 345 |
+| [storm, direct](results/128x16-storm-direct.jsonl): 0 | 50.9 | 26.6 | **1.92** | 5,246 | **1.69** | **2.53** | 0.0000 | 191 of 345 |
 
-The same set-up on other machines, at `640004d`, before the passes overlapped the link: [a warm-up and three storm steps](../docs/results/128x16-storm-first.jsonl).
+The same set-up on other machines, at `640004d`, before the passes overlapped the link: [a warm-up and three storm steps](results/128x16-storm-first.jsonl).
 They took 34.4, 49.7, 52.0 and 47.8 s, which is 1.29, **1.87, 1.96 and 1.80** times the floor. A warm-up's masses are whole numbers. They
 compress, so its time says little, but its fingerprint checks every cell exactly.
 
@@ -333,17 +333,17 @@ which flatters the ratio. A host lost power in step 4. *A tenth* is `--writes 4e
 
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| [storm](../docs/results/64x32-storm.jsonl): warm-up | 33.8 | 47.6 | 0.71 | 1,760 | 1.09 | 1.12 | 0.0029 | 140 of 345 |
+| [storm](results/64x32-storm.jsonl): warm-up | 33.8 | 47.6 | 0.71 | 1,760 | 1.09 | 1.12 | 0.0029 | 140 of 345 |
 | storm: 1 | 58.0 | 47.6 | 1.22 | 5,544 | 1.01 | **1.35** | 0.0009 | 160 of 345 |
 | storm: 2 | 56.9 | 47.6 | 1.20 | 5,531 | 1.00 | **1.33** | 0.0009 | 160 of 345 |
 | storm: 3 | 59.7 | 47.6 | 1.25 | 5,523 | 1.00 | **1.39** | 0.0009 | 162 of 345 |
 | storm: 4, retried | 58.9 | 47.6 | 1.24 | 5,557 | 1.01 | **1.36** | 0.0009 | 162 of 345 |
-| [calm](../docs/results/64x32-calm.jsonl): 0 | 73.2 | 61.6 | 1.19 | 7,122 | 1.00 | 1.00 | 0.0006 | 156 of 345 |
-| [storm, direct](../docs/results/64x32-storm-direct.jsonl): warm-up | 24.0 | 47.6 | 0.51 | 1,916 | **1.27** | **1.57** | 0.0000 | 142 of 345 |
+| [calm](results/64x32-calm.jsonl): 0 | 73.2 | 61.6 | 1.19 | 7,122 | 1.00 | 1.00 | 0.0006 | 156 of 345 |
+| [storm, direct](results/64x32-storm-direct.jsonl): warm-up | 24.0 | 47.6 | 0.51 | 1,916 | **1.27** | **1.57** | 0.0000 | 142 of 345 |
 | storm, direct: 1 | 73.8 | 47.6 | **1.55** | 7,702 | **1.34** | **2.34** | 0.0000 | 170 of 345 |
-| [a tenth](../docs/results/64x32-tenth-adaptive.jsonl): 0 | 8.6 | 4.8 | **1.80** | 556 | 1.01 | **1.31** | 0.0069 | 86 of 265 |
+| [a tenth](results/64x32-tenth-adaptive.jsonl): 0 | 8.6 | 4.8 | **1.80** | 556 | 1.01 | **1.31** | 0.0069 | 86 of 265 |
 | a tenth: 1 | 8.6 | 4.8 | **1.80** | 554 | 1.00 | **1.31** | 0.0067 | 87 of 265 |
-| [a tenth, direct](../docs/results/64x32-tenth-direct.jsonl): 0 | 9.5 | 4.8 | **1.99** | 674 | **1.22** | **2.02** | 0.0000 | 93 of 265 |
+| [a tenth, direct](results/64x32-tenth-direct.jsonl): 0 | 9.5 | 4.8 | **1.99** | 674 | **1.22** | **2.02** | 0.0000 | 93 of 265 |
 | a tenth, direct: 1 | 8.8 | 4.8 | **1.85** | 673 | **1.22** | **2.02** | 0.0000 | 93 of 265 |
 
 The mergers' skew [has been cured](surplus.md). The small input's time has not been run again.

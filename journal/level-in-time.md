@@ -28,16 +28,16 @@ ca669bd's row can't be compared with the others: no older build ran beside it, a
 Entries travel a sweep at a time, and a link that idles can't make it up. At full size Tidewater's plan had one phase, so a hot owner shed the front of its
 block and kept the last sweeps. Its link idled for two thirds of the step, and then worked alone:
 
-![storm before](../docs/plots/model-storm-before.svg)
-![storm after](../docs/plots/model-storm-level.svg)
+![storm before](plots/model-storm-before.svg)
+![storm after](plots/model-storm-level.svg)
 
 **Why the rehearsals could not see it.** The tests of Tidewater's plan counted loads over the whole round, and those were even. The one test by sweep had a wide spot, which gets several phases, in
 three made-up sweeps. And the races had so few sweeps, in one pass, that there was little time to be uneven in.
 
 Cutting by sweep is enough for one stretch of even density. A graph's hot spots lie in different sweeps, and a host that is light over the round can be flooded in one of them:
 
-![graph before](../docs/plots/model-graph-before.svg)
-![graph after](../docs/plots/model-graph-level.svg)
+![graph before](plots/model-graph-before.svg)
+![graph after](plots/model-graph-level.svg)
 
 ## Loads by quarter
 

@@ -136,7 +136,7 @@ at least 75 ms, which at 100 Mbit/s is less than before. On 8 machines of 4 core
 ## The flight grows with the round
 
 On 32 machines of 8 ranks at 500 Mbit/s, short steps took about 0.44 s or about 0.62, and little between. The difference is TCP's least timeout of 200 ms, after a packet is lost near the end.
-More in flight loses more. One [job](../docs/results/32x8-flight.jsonl) for each figure, storm, with the segments that one host sent again:
+More in flight loses more. One [job](results/32x8-flight.jsonl) for each figure, storm, with the segments that one host sent again:
 
 | in flight | 4e5 writes, s | resent | 5e6 writes, s | resent |
 |---|---|--:|---|--:|
@@ -146,11 +146,11 @@ More in flight loses more. One [job](../docs/results/32x8-flight.jsonl) for each
 | 150 ms | 0.72, 0.56, 0.63, 0.53, 0.60, 0.50, 0.56 | 1,584 | 4.87, 4.98, 5.06 | 4,044 |
 
 A short round wants little in flight, and a long one, which can afford a loss, somewhat more. So the flight is a 32nd of the round's age, from 10 to 70 ms.
-Short steps then took [0.48 s](../docs/performance.md#on-32-machines-measured) in the median.
+Short steps then took [0.48 s](real-machines-of-0.1.md#on-32-machines-measured) in the median.
 
 **Lowering TCP's least timeout to 40 ms** was the other option. Short steps took 0.55 s against 0.61 in the median, but long ones 5.68, 6.67 s against 5.08, 5.51. It was dropped.
 
-[The first trials](../docs/results/32x8-early.jsonl) on those machines, before this change, in seconds:
+[The first trials](results/32x8-early.jsonl) on those machines, before this change, in seconds:
 
 | | the second data path | 6707c7e |
 |---|---|---|
@@ -194,8 +194,8 @@ check found that need: see [bugs-found.md](bugs-found.md).
 In `bench/model storm` the median host ended at the floor, and two or three others then sent alone for up to 5 s. Each had taken in 3 to 10% more than the mean, so its inbound queue
 was full for most of the step. Its acknowledgements waited or were dropped there, its window was full 99% of the time, and it sent at 60% of its link. That is the old trouble of two-way TCP traffic.
 
-![Before](../docs/plots/model-storm-late-acks.svg)
-![After](../docs/plots/model-storm-widened.svg)
+![Before](plots/model-storm-late-acks.svg)
+![After](plots/model-storm-widened.svg)
 
 | the window | each step over the floor, in one run on a busy machine |
 |---|---|

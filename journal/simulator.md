@@ -188,7 +188,7 @@ At f7f125f, with the tightened judge, `cargo xtask sim --seeds 100000` passed al
 4.1 million commits and 842,214 refusals. 13,271 seeds were hostile or went beyond the promises, and so were not fully judged.
 
 At 021790c, with assertions, 100,096 new seeds from 50000000 of each of the nine weathers: **17 of the 900,864 failed.** None gave a wrong answer or lost a commit.
-Mild, storm, disaster, blight and partition passed all. [The messages](../docs/results/simulator-021790c-failures.txt) are kept, and at that commit `--weather W --replay SEED` shows each.
+Mild, storm, disaster, blight and partition passed all. [The messages](results/simulator-021790c-failures.txt) are kept, and at that commit `--weather W --replay SEED` shows each.
 
 | weather | failure | seeds |
 |---|---|---|

@@ -87,7 +87,7 @@ The slow link gains more than its bytes explain. Full in both directions it took
 
 ### The thresholds, on real machines
 
-16 machines of 2 cores and 4 ranks, unthrottled, storm with 2e7 writes into 1e8 cells. The slow host ran four spinners. "Without" is an earlier commit. [Every step](../docs/results/16x4-weights.jsonl) after three warm-ups, in seconds:
+16 machines of 2 cores and 4 ranks, unthrottled, storm with 2e7 writes into 1e8 cells. The slow host ran four spinners. "Without" is an earlier commit. [Every step](results/16x4-weights.jsonl) after three warm-ups, in seconds:
 
 | | without weights | with | gain, by the medians |
 |---|---|---|---|
