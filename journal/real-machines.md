@@ -59,3 +59,25 @@ Before this, 1,000 hosts of two ranks ran as processes on one machine of 32 core
 
 On one machine the kernel's work for a host's packets runs on any core, so receiving costs a starved host nothing. We take 45% of the cores of two among 64 real hosts,
 and race the old throttle, the new one with more room for such a host, and that with only one open turn for a host that is behind. Then the winner and 0.1 run undisturbed, in turn.
+
+**Answer: a shorter queue helps most, and it ends the drops.** Half-size ranks (`--writes 2e7 --cells 2.5e8`), two jobs each, in this order and then shuffled. The second four were all slower, so only the ranking counts, and two jobs don't prove it.
+
+| build | first steps | second steps | MB sent; received |
+|---|---|---|---|
+| new throttle, one turn for a host that is behind | 1.50, 1.69 | 1.11, 1.25 | 728; 707 |
+| the same without that rule | 1.34, 1.97 | 1.24, 1.40 | 728; 707 |
+| **the first, with a queue of 36 ms for 60** | 1.30, 1.48 | 1.13, 1.23 | 704; 706 |
+| old throttle | 1.86, 1.90 | 1.17, 1.46 | 706; 706 |
+
+Undisturbed and at full size, in turn, with 0.1 first:
+
+| build | job 1 | job 2 | job 3 | until the first byte, s |
+|---|---|---|---|---|
+| d3cb3d83 | 1.40, 1.07, 1.03 | 1.29, 1.10, 1.07 | 1.29, 1.17, 1.06 | 1.1, then 0.5 |
+| 0.1 | 1.63, 1.28, 1.21 | 1.47, 1.40, 1.33 | 1.53, 1.28, 1.21 | 1.3, then 0.7 |
+
+With one rank a host and 1e7 writes, three jobs took 1.44, 1.27 and 1.39 s stored, and 1.28, 1.10 and 1.01 bare. The best MPI took 4.65, 5.69 and 5.79.
+
+## Fourth question: does that hold among 256, and are longer turns cheaper?
+
+Among 64 hosts the cores have time to spare, and among 256 they don't. So only 256 can judge the shorter queue, and say what turns of 256 kB save in packets and cores. Calm has not run at that size either.
