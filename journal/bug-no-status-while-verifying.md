@@ -16,6 +16,12 @@ It closes before the rank's own sockets open. A rank also warns after `COSCATTER
 
 ## The first second
 
-Chaos seed 6000001 failed once in two runs: it asked half a second after the ranks' start, and their stores, behind the test's own file system, took 0.7 s to open. In that run opens took 0.1 to 1.0 s.
-We tried a stand-in from the first moment. `a_member_joins_again_under_a_new_name_and_keeps_its_results` was then refused a connection, presumably while the stand-in handed its port to the rank. So an earlier one only moves the gap.
-The scene now counts its half second from when the stores are open, and the gap is a known issue. The cure is to hand the stand-in's sockets to the rank.
+Chaos seed 6000001 failed once: it asked half a second after the ranks' start, and their stores, behind the test's own file system, took 0.7 s to open. In that run opens took 0.1 to 1.0 s.
+
+| option | result |
+|---|---|
+| a stand-in from the first moment | `a_member_joins_again_under_a_new_name_and_keeps_its_results` was refused a connection, presumably between the stand-in and the rank. |
+| the scene asks only once stores are open | An independent review refused that: the manual promises an answer while a rank joins. |
+| **a rank binds the free seeds before it opens its store** | Callers wait in the kernel's queue, until the rank or its stand-in takes those sockets over. Others' posts can wait there for up to a second too. |
+
+A stand-in still closes its seeds, so the vacancy after an open of over a second stays.

@@ -124,3 +124,5 @@ More cores cannot beat a crate's longest test. In the run above, those were:
 | sim | 436 |
 
 Only smaller tests would bring the last two to 60 s.
+
+The bound's part for code has since grown to 7 MiB, for a shared library of 12.4 MB.

@@ -14,14 +14,10 @@ def is_late(process, began, ended, allowed):
     return ended > began + allowed + LATE_SECONDS + stalled
 
 
-def shows_pool(shared):
-    """A rank makes its pool once its store is open, and only then listens and announces itself."""
-    return any(name.endswith("coscatter-pool") for name, *_ in shared.get("files", []))
-
-
 def was_opening_its_store(process, time):
-    """Whether a slow sync had held it up."""
-    has_pool = any(shows_pool(it) for it in process.events["shared"] if it["t"] <= time)
+    """Whether a slow sync had held it up. A rank makes its pool once its store is open, and only then announces itself."""
+    seen = [it["files"] for it in process.events["shared"] if it["t"] <= time]
+    has_pool = any(name.endswith("coscatter-pool") for files in seen for name, *_ in files)
     return not has_pool and any(it["began"] < time for it in process.events["slow sync"])
 
 

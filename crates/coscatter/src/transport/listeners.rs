@@ -2,13 +2,14 @@
 
 use super::bypass::{self, Meeting};
 use super::context::{Context, Source};
-use super::machine::io_error;
+use super::machine::{self, io_error};
 use super::other_users;
 use super::socket::{Limits, Socket, if_ready};
 use crate::error::Error;
 use crate::os::user;
 use coscatter_base::networks::{Interface, Networks};
 use mio::Interest;
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -43,13 +44,26 @@ pub(super) struct Listeners {
     pub defers_local: bool,
 }
 
+/// The seeds that were free when a rank began to open its store. Callers wait there until it can answer them.
+#[derive(Default)]
+pub(crate) struct HeldSeeds(BTreeMap<SocketAddr, Socket>);
+
+impl HeldSeeds {
+    /// Whoever listens next reports any error.
+    pub fn take(interface: Option<&str>, seeds: &[SocketAddr]) -> HeldSeeds {
+        let ip = (!seeds.is_empty()).then(|| machine::choose_address(interface, seeds).ok()).flatten();
+        let seeds = ip.into_iter().flat_map(|ip| seed_addresses(ip, seeds));
+        HeldSeeds(seeds.filter_map(|seed| Some((seed, Socket::listen(seed).ok()?))).collect())
+    }
+}
+
 impl Listeners {
     /// Gives the listeners and the rank's own address.
     pub fn bind(
         context: &Context,
         ip: IpAddr,
         ports: Option<RangeInclusive<u16>>,
-        seeds: &[SocketAddr],
+        (seeds, held): (&[SocketAddr], HeldSeeds),
     ) -> Result<(Listeners, SocketAddr), Error> {
         let failed = |error| listen_error(ip, &error);
         let own = listen_on(ip, ports.as_ref(), seeds)?;
@@ -65,7 +79,7 @@ impl Listeners {
         } else if listeners.has_local() {
             listeners.bypasses_from = Some(Instant::now() + bypass::FIRST_POST);
         }
-        listeners.take_seeds(context);
+        listeners.take_seeds_from(context, held);
         Ok((listeners, address))
     }
 
@@ -138,8 +152,13 @@ impl Listeners {
 
     /// Binds the seed addresses that are free: at the start, and when their holder has died.
     pub fn take_seeds(&mut self, context: &Context) {
+        self.take_seeds_from(context, HeldSeeds::default());
+    }
+
+    fn take_seeds_from(&mut self, context: &Context, mut held: HeldSeeds) {
         for seed in std::mem::take(&mut self.wanted_seeds) {
-            let Err(error) = Socket::listen(seed).and_then(|socket| self.add(context, socket)) else {
+            let socket = held.0.remove(&seed).map_or_else(|| Socket::listen(seed), Ok);
+            let Err(error) = socket.and_then(|socket| self.add(context, socket)) else {
                 continue;
             };
             match error.kind() {

@@ -31,6 +31,7 @@ pub(crate) mod tests;
 pub(crate) use context::Directory;
 pub(crate) use inquiry::{Absence, offer, ranks_with_sockets};
 pub use inquiry::{ask, ranks_here};
+pub(crate) use listeners::HeldSeeds;
 pub(crate) use stand_in::StandIn;
 
 use crate::bootstrap::interfaces;
@@ -67,6 +68,7 @@ pub(crate) struct NetConfig {
     pub job_config: JobConfig,
     pub timeout: Duration,
     pub seeds: Vec<SocketAddr>,
+    pub held_seeds: HeldSeeds,
     pub interface: Option<String>,
     pub ports: Option<RangeInclusive<u16>>,
     pub host: Option<String>,
@@ -118,7 +120,7 @@ impl Net {
         let (mut listeners, address) = if alone {
             (Listeners::default(), SocketAddr::new(ip, 0))
         } else {
-            Listeners::bind(&context, ip, config.ports.clone(), &config.seeds)?
+            Listeners::bind(&context, ip, config.ports.clone(), (&config.seeds, config.held_seeds))?
         };
         let interfaces = match config.interface.as_ref().filter(|_| !alone) {
             Some(setting) => interfaces::listed(setting, ip.is_ipv4())?,

@@ -30,7 +30,8 @@ impl StandIn {
         let host = machine::host_name(config.host, ip);
         let overview = Overview::opening(config.rank, config.job_config.size, host.name.clone());
         let context = Context::new(config.key, config.rank, config.job_config, host, mio::Poll::new().ok()?);
-        let (mut listeners, _) = Listeners::bind(&context, ip, config.ports, &config.seeds).ok()?;
+        let (mut listeners, _) =
+            Listeners::bind(&context, ip, config.ports, (&config.seeds, config.held_seeds)).ok()?;
         listeners.want_no_more_seeds();
         let view = View(overview, Buffers::new(&config.job_config));
         Some(StandIn { context, acceptor: Acceptor::new(listeners, PLACES), view })

@@ -2,8 +2,6 @@
 
 import time
 
-from checker.waiting import shows_pool
-
 JOIN_TIMEOUT = {"JOIN_TIMEOUT": "1500ms"}
 
 
@@ -64,8 +62,7 @@ def join_times_out(stage):
         with stage.killed(joining):
             pass
         if len(joining) > 1:
-            is_open = lambda rank: shows_pool(job.processes[rank].latest.get("shared", {}))
-            stage.hold(job.limit, lambda: all(map(is_open, joining)))
+            stage.hold(job.limit, lambda: all("start" in job.processes[it].latest for it in joining))
             stage.hold(0.5)
             stage.ask_until_named(fault, ["not_joined"])
 

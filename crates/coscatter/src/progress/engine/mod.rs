@@ -23,7 +23,7 @@ use crate::os::logs::Logs;
 use crate::os::threads;
 use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Found;
-use crate::transport::{Net, NetConfig};
+use crate::transport::{HeldSeeds, Net, NetConfig};
 use alarm::Alarm;
 use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Settings, Uptime};
 use coscatter_core::Node;
@@ -69,10 +69,11 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let key = config.key.clone().unwrap_or_else(Key::random);
     let is_stored = settings.job_config.durability == Durability::Stored;
     let (names_store, may_resize) = (config.names_store(), config.resize);
+    let mut held_seeds = HeldSeeds::default();
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (folder, opened, found, beside) = if is_stored {
         let Opened { folder, store, found, beside } =
-            *opening::open(config, &settings, &key, joining.folder())?;
+            *opening::open(config, &settings, &key, joining.folder(), &mut held_seeds)?;
         (Some(folder), Some(store), found, beside)
     } else {
         (
@@ -90,7 +91,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     };
     let Joining { id: world, is_one_of_several, is_closed, .. } = joining.clone();
     let observer = Observer::new(config, &key)?;
-    let net = Net::bind(net_config(config, &settings, key))?;
+    let net = Net::bind(net_config(config, &settings, key, held_seeds))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
     let stack = callers_stack()?;
@@ -144,8 +145,9 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     Ok(Running { requests, thread: Some(thread) })
 }
 
-fn net_config(config: &Config, settings: &Settings, key: Key) -> NetConfig {
+fn net_config(config: &Config, settings: &Settings, key: Key, held_seeds: HeldSeeds) -> NetConfig {
     NetConfig {
+        held_seeds,
         key,
         rank: settings.rank,
         job_config: settings.job_config,

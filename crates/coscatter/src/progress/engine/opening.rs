@@ -10,7 +10,7 @@ use crate::observe::wear_locator;
 use crate::os::logs::Logs;
 use crate::os::threads;
 use crate::store::{Found, Store, await_release};
-use crate::transport::StandIn;
+use crate::transport::{HeldSeeds, StandIn};
 use coscatter_base::{OtherStore, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
@@ -27,10 +27,17 @@ pub(super) struct Opened {
     pub beside: Vec<OtherStore>,
 }
 
-/// `world` is as for [`StoreFolder::choose`].
+/// `world` is as for [`StoreFolder::choose`]. `seeds` gets those that no stand-in has taken over.
 ///
 /// The result is boxed, since each frame of the channel has room for copies of it, and the caller's stack may be small.
-pub(super) fn open(config: &Config, settings: &Settings, key: &Key, world: String) -> Result<Box<Opened>> {
+pub(super) fn open(
+    config: &Config,
+    settings: &Settings,
+    key: &Key,
+    world: String,
+    seeds: &mut HeldSeeds,
+) -> Result<Box<Opened>> {
+    *seeds = HeldSeeds::take(config.interface.as_deref(), &config.seeds);
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, its_key, subscriber) =
         (Box::new(config.clone()), key.clone(), tracing::dispatcher::get_default(Clone::clone));
@@ -47,7 +54,10 @@ pub(super) fn open(config: &Config, settings: &Settings, key: &Key, world: Strin
         if age < STAND_IN_AFTER {
             left = left.min(STAND_IN_AFTER - age);
         } else if let (Some(stand_in), _locator) = stand_in.get_or_insert_with(|| {
-            (StandIn::bind(super::net_config(config, settings, key.clone())), wear_locator(config))
+            (
+                StandIn::bind(super::net_config(config, settings, key.clone(), std::mem::take(seeds))),
+                wear_locator(config),
+            )
         }) {
             stand_in.turn(std::mem::take(&mut left).min(STAND_IN_TURN));
         }

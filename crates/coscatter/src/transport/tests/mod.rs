@@ -67,6 +67,7 @@ fn config(rank: u32, host: &str) -> NetConfig {
     let secret = format!("{} {:?}", std::process::id(), std::thread::current().id());
     let (key, host) = (Key::from_secret(secret.as_bytes()), Some(host.to_owned()));
     NetConfig {
+        held_seeds: Default::default(),
         key,
         rank: Rank(rank),
         job_config: JOB_CONFIG,

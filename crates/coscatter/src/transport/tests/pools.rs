@@ -73,7 +73,8 @@ fn a_neighbour_whose_local_socket_is_out_of_reach_gets_no_link_and_is_not_called
     // Under another key its local socket has a name that rank 0 does not know.
     let context = &mut peers[1].net.context;
     let key = std::mem::replace(&mut context.key, Key::random());
-    let (listeners, address) = Listeners::bind(context, [127, 0, 0, 1].into(), None, &[]).unwrap();
+    let (listeners, address) =
+        Listeners::bind(context, [127, 0, 0, 1].into(), None, Default::default()).unwrap();
     context.key = key;
     peers[1].net.acceptor = Acceptor::new(listeners, 8);
     let member_info = MemberInfo { address, ..peers[1].member_info.clone() };

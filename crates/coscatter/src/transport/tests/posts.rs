@@ -93,3 +93,14 @@ fn a_world_of_one_listens_nowhere_and_can_be_woken() {
     assert!(start.elapsed() < PATIENCE);
     peer.net.drain(&peer.member_infos, Duration::MAX);
 }
+
+#[test]
+fn a_caller_that_waits_at_a_held_seed_is_still_there_once_the_rank_listens() {
+    let seed = std::net::TcpListener::bind("127.0.0.77:0").unwrap().local_addr().unwrap();
+    let held_seeds = crate::transport::HeldSeeds::take(None, &[seed]);
+    let caller = std::net::TcpStream::connect(seed).unwrap();
+    let net = Net::bind(NetConfig { seeds: vec![seed], held_seeds, ..config(0, "a") }).unwrap();
+    caller.set_nonblocking(true).unwrap();
+    assert_eq!(caller.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    drop(net);
+}

@@ -26,7 +26,7 @@ fn read(peers: &mut [Peer], socket: &Socket) -> Option<[u8; MESSAGE_BYTES]> {
 /// Gives rank 0 an acceptor with `places` places.
 fn narrow_acceptor(peers: &mut [Peer], places: usize) {
     let (listeners, address) =
-        Listeners::bind(&peers[0].net.context, [127, 0, 0, 1].into(), None, &[]).unwrap();
+        Listeners::bind(&peers[0].net.context, [127, 0, 0, 1].into(), None, Default::default()).unwrap();
     peers[0].net.acceptor = Acceptor::new(listeners, places);
     peers[0].member_info.address = address;
     let member_info = peers[0].member_info.clone();
