@@ -103,10 +103,15 @@ impl Job {
         self.running.insert(rank, Process { child, line });
     }
 
-    /// Starts `rank`, and waits until it holds the seed's address.
+    /// Starts `rank`, and waits until it serves the seed's address.
     pub fn spawn_seed(&mut self, rank: usize) {
         self.spawn(rank);
-        wait_until(|| TcpStream::connect(self.setting("COSCATTER_SEEDS")).is_ok());
+        wait_until(|| {
+            let Ok(caller) = TcpStream::connect(self.setting("COSCATTER_SEEDS")) else { return false };
+            // The rank hangs up in turn once its store is open.
+            caller.set_read_timeout(Some(super::PATIENCE)).unwrap();
+            caller.shutdown(std::net::Shutdown::Write).and_then(|()| caller.peek(&mut [0])).is_ok()
+        });
     }
 
     #[track_caller]
