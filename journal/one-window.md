@@ -15,7 +15,7 @@ They are 64 hosts of one rank at 25 Mbit/s, with storm, 2.5e6 writes and three s
 | narrowed only if the receiver is crowded | 1.07; 1.18 | 260 | 0.9 to 1.0 s |
 | **and the host's window spread over its round trip** | 1.02; 1.17 | 255 | 0.85 to 0.95 s |
 
-The last row was spread over 0.85 of the trip. It became 0.7, since a link that had recovered was held back. The token bucket was not kept in the history: it is the old outlet with other inputs.
+The last row was spread over 0.85 of the trip. It became 0.7, since a link that had recovered was held back. The token bucket is in the history, as "Keep the draft that paced a host's link on the shared clock". [Later runs on real hosts](real-machines.md#third-question-which-rules-spare-a-starved-host) led to a shorter queue.
 
 ## On 256 real hosts it was no gain
 

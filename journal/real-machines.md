@@ -81,3 +81,26 @@ With one rank a host and 1e7 writes, three jobs took 1.44, 1.27 and 1.39 s store
 ## Fourth question: does that hold among 256, and are longer turns cheaper?
 
 Among 64 hosts the cores have time to spare, and among 256 they don't. So only 256 can judge the shorter queue, and say what turns of 256 kB save in packets and cores. Calm has not run at that size either.
+
+**Answer: no. Cores still decide, and the median link is only nine tenths full.** d3cb3d83 on another 256 machines, in this order. 0.1 was a sixth slower here than on the first set.
+
+| job | steps over the floor | the median host's core-seconds | the busiest's | packets a MB |
+|---|---|---|---|--:|
+| storm | 1.49, 1.37, 1.32 | 57, 51, 49 | 82, 70, 70 | 43 |
+| storm, 0.1 | 2.04, 1.90 | 79, 70 | 110, 101 | 71 to 88 |
+| storm | 1.56, 1.33, 1.50 | 55, 50, 51 | 84, 71, 82 | 43 |
+| calm | 1.70, 1.61 | 69, 71 | 127, 119 | 43 to 48 |
+| storm, turns of 256 kB | 1.59, 1.31 | 53, 47 | 84, 70 | 34 to 37 |
+
+- The shorter queue ended the drops, and gave back the tenth of the link that the new throttle had gained. On 64 hosts that had not shown.
+- Longer turns save a fifth of the packets and about 5% of the cores, but no time in this one job. They were not adopted.
+- In calm, one host lost about 40% of its cores in both steps.
+- All ranks had joined and allocated their input 10 s after the start.
+
+## What to try next
+
+1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
+2. A deep queue at the sender, but a short one at a starved receiver, for the idle tenth.
+3. Trace the first 5 s of a job's first step.
+
+The records of d3cb3d83: [64 hosts](results/64x8-d3cb3d83-storm.jsonl), and [storm](results/256x8-d3cb3d83-storm.jsonl) and [calm](results/256x8-d3cb3d83-calm.jsonl) on 256.
