@@ -1,6 +1,6 @@
 //! The unit that travels over a link: a fixed header and a payload, each with its own checksum.
 
-use super::window::Speed;
+use super::clock::Wait;
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_base::codec::checksum;
 use coscatter_base::{Incarnation, Malformed, Rank};
@@ -9,8 +9,27 @@ use std::time::Duration;
 /// The size of every frame's header.
 pub const HEADER_BYTES: usize = 60;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
-/// With this, one byte holds an absence of up to a second.
-const ABSENCE_UNIT_MS: u64 = 4;
+/// The units and the bits of mantissa with which one byte holds a wait of up to a minute, and any link's bytes a second.
+const WAIT_US: Minifloat = Minifloat { unit: 128, bits: 4 };
+const RATE: Minifloat = Minifloat { unit: 256, bits: 3 };
+
+struct Minifloat {
+    unit: u64,
+    bits: u32,
+}
+
+impl Minifloat {
+    fn pack(&self, value: u64) -> u8 {
+        let units = value / self.unit;
+        let shift = (units | 1).ilog2().saturating_sub(self.bits);
+        u8::try_from((u64::from(shift) << self.bits) + (units >> shift)).unwrap_or(u8::MAX)
+    }
+
+    fn unpack(&self, byte: u8) -> u64 {
+        let shift = (byte >> self.bits).saturating_sub(1);
+        (u64::from(byte - (shift << self.bits)) << shift) * self.unit
+    }
+}
 
 /// A frame as a link sees it: bytes to be written one after the other.
 #[derive(Clone, Debug)]
@@ -39,11 +58,6 @@ impl Frame {
         }
         let length = (&header[..]).get_u32_le() as usize;
         if length <= MAX_PAYLOAD_BYTES { Ok(length) } else { Err(Malformed("frame too long")) }
-    }
-
-    /// Whether it should share no packet with the frame before it, since the gap between the two is measured.
-    pub fn begins_a_packet(&self) -> bool {
-        self.header[7] & 8 != 0
     }
 
     /// The frame's size on a link.
@@ -109,17 +123,12 @@ pub(super) struct Header {
     pub eager: bool,
     /// The message goes on in the next frame of its lane.
     pub has_more: bool,
-    /// It left together with the frame before it in its lane.
-    pub is_second: bool,
-    /// By such pairs, the job takes less than its share of the way to the sender.
-    pub is_below_share: bool,
-    /// How much the sender's link has lately brought it, and whether it has ever looked fast for a moment.
-    pub speed: Speed,
-    pub is_brisk: bool,
-    /// How long the frames that it acknowledges may have waited for the sender, and for relays, to run.
-    pub absence: Duration,
-    /// The sender's clock, which tells a queue on the way to it from one on the way back.
-    pub clock_ms: u32,
+    /// That of the last bulk which it acknowledges.
+    pub wait: Wait,
+    /// The bytes a second that have lately come to the sender from other hosts.
+    pub inflow_per_s: u64,
+    /// When it was sent, by the job's clock.
+    pub clock_us: u32,
     pub from: (Rank, Incarnation),
     pub to: (Rank, Incarnation),
     pub way: Way,
@@ -134,17 +143,15 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        let bits =
-            [self.is_below_share, self.is_second, self.is_brisk, self.eager, self.has_more].into_iter();
-        let flags = bits.fold(self.speed as u8, |flags, bit| flags << 1 | u8::from(bit));
-        let absence = u8::try_from(self.absence.as_millis() / u128::from(ABSENCE_UNIT_MS)).unwrap_or(u8::MAX);
-        out.put_slice(&[self.kind as u8, self.hops, absence, flags]);
+        let flags = self.hops << 3 | u8::from(self.wait.is_vague) << 2 | u8::from(self.eager) << 1 | u8::from(self.has_more);
+        let wait = WAIT_US.pack(self.wait.least.as_micros() as u64);
+        out.put_slice(&[self.kind as u8, RATE.pack(self.inflow_per_s), wait, flags]);
         for (rank, incarnation) in [self.from, self.to] {
             out.put_u32_le(rank.0);
             out.put_u64_le(incarnation.0);
         }
         for field in
-            [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_ms, self.payload_sum]
+            [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_us, self.payload_sum]
         {
             out.put_u32_le(field);
         }
@@ -160,20 +167,17 @@ impl Header {
         let mut rest = &frame.header[8..];
         let header = Header {
             kind: *kinds.get(usize::from(frame.header[4])).ok_or(Malformed("unknown kind of frame"))?,
-            hops: frame.header[5],
-            absence: Duration::from_millis(u64::from(frame.header[6]) * ABSENCE_UNIT_MS),
+            inflow_per_s: RATE.unpack(frame.header[5]),
+            wait: Wait { least: Duration::from_micros(WAIT_US.unpack(frame.header[6])), is_vague: frame.header[7] & 4 != 0 },
+            hops: frame.header[7] >> 3,
             has_more: frame.header[7] & 1 != 0,
             eager: frame.header[7] & 2 != 0,
-            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 5)).ok_or(Malformed("unknown speed"))?,
-            is_second: frame.begins_a_packet(),
-            is_below_share: frame.header[7] & 16 != 0,
-            is_brisk: frame.header[7] & 4 != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             way: Way::of(rest.get_u32_le()),
             number: rest.get_u32_le(),
             acks: [rest.get_u32_le(), rest.get_u32_le()],
-            clock_ms: rest.get_u32_le(),
+            clock_us: rest.get_u32_le(),
             payload_sum: rest.get_u32_le(),
         };
         let intact = length == frame.payload.len() && checksum(&frame.payload) == header.payload_sum;
@@ -192,12 +196,9 @@ fn frames_match_the_wires_digest() {
                 hops: 1,
                 eager: true,
                 has_more: true,
-                speed: Speed::Middling,
-                is_brisk: true,
-                is_second: true,
-                is_below_share: true,
-                clock_ms: 12,
-                absence: Duration::from_millis(44),
+                wait: Wait { least: Duration::from_millis(44), is_vague: true },
+                inflow_per_s: 3_000_000,
+                clock_us: 12,
                 from,
                 to,
                 way,

@@ -7,16 +7,15 @@
 
 mod backlog;
 mod buffers;
+mod clock;
 mod distance;
 mod frame;
 mod hedge;
 mod mail;
 mod outlet;
-mod pacer;
 mod peer;
 mod pools;
 mod read_window;
-mod share;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -33,11 +32,11 @@ pub use silence::PING_WAIT;
 
 use backlog::Timing;
 use bytes::Bytes;
+use clock::{Clock, Wait};
 use coscatter_base::codec::{checksum, decode};
 use coscatter_base::{Incarnation, Rank, Roster, Settings, Time};
 use coscatter_os::Region;
 use frame::{Header, Kind, Way};
-use pacer::Pacer;
 use peer::{Marks, Peer, Unacked};
 use pools::Pools;
 use read_window::ReadWindow;
@@ -47,14 +46,19 @@ use std::time::Duration;
 use throttle::Throttle;
 use timeouts::Timeouts;
 
+macro_rules! k {
+    ($name:ident, $default:expr) => {{
+        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", stringify!($name))).map_or($default, |it| it.parse().unwrap()));
+        *V
+    }};
+}
+pub(crate) use k;
+
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");
 
 /// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
 const MAX_HOPS: u8 = 4;
-/// The most ranks that are sent their first bulk at a time. Each needs a new link. If all were dialled at
-/// once, every pair would dial each other, and the last would seem silent for our own backlog.
-const MAX_STRANGERS: usize = 16;
 /// How long a membership check may take to follow the first frame of a new incarnation.
 const JAM_TIMEOUTS: Duration = Duration::from_secs(2);
 
@@ -106,7 +110,7 @@ pub struct Channels {
     pools: Pools,
     /// Where long messages are built, and where the links put those that they receive.
     pub buffers: Buffers,
-    pacer: Pacer,
+    clock: Clock,
     throttle: Throttle,
     read_window: ReadWindow,
     traffic: Traffic,
@@ -132,8 +136,8 @@ impl Channels {
             look_at: None,
             pools: Pools::default(),
             buffers: Buffers::new(&settings.job_config),
-            pacer: Pacer::new(settings.job_config.flight_bytes()),
-            throttle: Throttle::new(),
+            clock: Clock::default(),
+            throttle: Throttle::new(settings.job_config.flight_bytes()),
             read_window: ReadWindow::default(),
             traffic: Traffic::default(),
             out: VecDeque::new(),
@@ -164,8 +168,7 @@ impl Channels {
         }
         let topology = roster.topology();
         let ranks_on_host = topology.members(topology.host(self.me.0)).len();
-        self.pacer.share_link(ranks_on_host);
-        self.throttle.share_link(ranks_on_host, topology.size(), self.pacer.window_bytes());
+        self.throttle.share_link(ranks_on_host, topology.size());
         self.timeouts.fit(topology.hosts());
         // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
@@ -180,8 +183,7 @@ impl Channels {
 
     fn forget(&mut self, rank: Rank) {
         if let Some(peer) = self.peers.remove(&rank) {
-            self.pacer.abandoned(peer.paced_bytes());
-            self.throttle.forget(rank, &peer.backlog);
+            self.throttle.forget(rank, &peer);
         }
         self.read_window.forget(rank);
         self.pools.channel_closed(rank);
@@ -209,6 +211,7 @@ impl Channels {
 
     /// Sends a message to another rank. Bulk for other hosts should wait for [`room_bytes`](Self::room_bytes).
     pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
+        self.now = now;
         if lane == Lane::Bulk {
             if self.is_far(to) {
                 self.hold(now, to, payload, false);
@@ -235,31 +238,11 @@ impl Channels {
         }
     }
 
-    /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
-    pub fn room_bytes(&self) -> usize {
-        if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
-    }
-
-    /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
-    pub fn window_bytes(&self) -> usize {
-        self.pacer.window_bytes()
-    }
-
     /// The bulk that is kept until ranks of this host acknowledge it.
     pub fn near_unacked_bytes(&self) -> usize {
         let Some(topology) = self.roster.as_ref().map(|roster| roster.topology()) else { return 0 };
         let near = topology.members(topology.host(self.me.0)).iter().filter_map(|rank| self.peers.get(rank));
         near.map(|peer| peer.streams[Lane::Bulk as usize].unacked_bytes).sum()
-    }
-
-    /// A round's data begins to flow, of which this rank has about so many `bytes`.
-    pub fn begin_round(&mut self, now: Time, bytes: usize) {
-        self.pacer.round = (now, bytes);
-    }
-
-    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
-    pub fn is_fast(&self) -> Option<bool> {
-        self.pacer.is_fast()
     }
 
     /// Whether so much waits for `rank` that messages which will be repeated anyway should be skipped.
@@ -270,6 +253,7 @@ impl Channels {
 
     /// Takes in a frame from a neighbour, and gives the message in it if that is new and for us.
     pub fn receive(&mut self, now: Time, neighbour: Rank, frame: Frame) -> Option<(Rank, Bytes)> {
+        self.now = now;
         let header = Header::of(&frame).inspect_err(|error| tracing::debug!(%neighbour, %error)).ok()?;
         let (from, incarnation) = header.from;
         if [neighbour, from, header.to.0].iter().any(|rank| rank.0 >= self.size) || from == self.me.0 {
@@ -278,10 +262,10 @@ impl Channels {
         if self.is_far(neighbour) {
             self.traffic.received_bytes += frame.bytes() as u64;
         }
+        let (wait, clock_us) = self.clock.hear(now, header.clock_us);
         if header.to.0 != self.me.0 {
             if header.hops < MAX_HOPS {
-                let absence = header.absence + self.throttle.absence.before(now);
-                let header = Header { hops: header.hops + 1, absence, ..header };
+                let header = Header { hops: header.hops + 1, clock_us, ..header };
                 self.route(&header, frame.payload, true);
             }
             return None;
@@ -304,12 +288,12 @@ impl Channels {
         if neighbour == from {
             self.pools.heard(header.from);
         }
-        self.accept(now, neighbour, &header, frame.payload).map(|payload| (from, payload))
+        self.accept(now, neighbour, (&header, wait), frame.payload).map(|payload| (from, payload))
     }
 
-    fn accept(&mut self, now: Time, neighbour: Rank, header: &Header, payload: Bytes) -> Option<Bytes> {
+    fn accept(&mut self, now: Time, neighbour: Rank, (header, wait): (&Header, Wait), payload: Bytes) -> Option<Bytes> {
         let (from, is_far) = (header.from.0, self.is_far(header.from.0));
-        self.allow_for_queue(now, header);
+        self.allow_for_queue(now, header, wait);
         // A hedged frame comes by several ways, and any of them may lead back no longer. So each gets its acknowledgement.
         if header.kind == Kind::Control && self.peers.get(&from)?.came_by != header.way {
             self.acknowledge(from);
@@ -329,7 +313,6 @@ impl Channels {
         }
         let freed = peer.acknowledge(now, header.way, header.acks, &mut self.timeouts);
         if freed > 0 {
-            self.pacer.delivered(now, freed);
             self.read_window.acknowledged(now, from, peer.backlog.arrived);
         }
         let mut message = None;
@@ -342,7 +325,7 @@ impl Channels {
                 let (way, quiet) = (peer.way, peer.quiet_for(now));
                 let rewind = peer.echoed(now, header.way, &marks?, &self.timeouts);
                 if peer.way != way {
-                    peer.backlog.path = Default::default();
+                    peer.backlog.window.distance = Default::default();
                     tracing::info!(to = %from, way = ?peer.way, ?quiet, "a channel changes its way");
                 }
                 Lane::BOTH
@@ -353,18 +336,13 @@ impl Channels {
             Kind::Control | Kind::Bulk => {
                 let lane = if header.kind == Kind::Control { Lane::Control } else { Lane::Bulk };
                 peer.came_by = header.way;
-                let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
-                if lane == Lane::Bulk {
-                    peer.backlog.pairs.note(now, HEADER_BYTES + bytes, header.is_second);
-                    message =
-                        message.and_then(|payload| peer.backlog.reassemble(now, payload, header.has_more));
+                if let Some(fragment) = message.take_if(|_| lane == Lane::Bulk) {
+                    self.throttle.inflow.add(now, if is_far { fragment.len() } else { 0 });
+                    peer.backlog.wait = wait;
+                    message = peer.backlog.reassemble(now, fragment, header.has_more);
                 }
                 let ack_at = *peer.ack_at.get_or_insert(now + self.timeouts.ack);
-                if lane == Lane::Bulk && self.is_far(from) {
-                    self.pacer.received(now, bytes);
-                    self.throttle.received(now, bytes);
-                }
                 self.look_by(ack_at);
                 if header.eager {
                     self.owed.insert(from);
@@ -397,19 +375,15 @@ impl Channels {
         let bulk = &peer.streams[Lane::Bulk as usize];
         let kept = bulk.unacked.get(number.wrapping_sub(bulk.acked) as usize);
         let has_more = kind == Kind::Bulk && kept.is_some_and(|frame| frame.has_more);
-        let (absence, speed) = (self.throttle.absence.before(self.now), self.throttle.inflow.speed(self.now));
-        let (from, hops, clock_ms) = (self.me, 0, self.now.as_millis() as u32);
+        let (from, hops, clock_us) = (self.me, 0, self.clock.read(self.now));
         let header = Header {
             kind,
             hops,
             eager,
             has_more,
-            is_second: kind == Kind::Bulk && kept.is_some_and(|frame| frame.timing.is_second),
-            is_below_share: peer.backlog.pairs.is_below_share(&self.throttle.host_inflow),
-            speed,
-            is_brisk: self.throttle.inflow.is_brisk,
-            clock_ms,
-            absence,
+            wait: peer.backlog.wait,
+            inflow_per_s: self.throttle.inflow.per_s(self.now) as u64,
+            clock_us,
             from,
             to,
             way,
@@ -429,11 +403,12 @@ impl Channels {
     /// This rank runs again, having neither run nor waited for frames during `absence`.
     pub fn resume(&mut self, now: Time, absence: Duration) {
         self.now = now;
-        self.throttle.absence.note(now, absence);
+        self.clock.note_absence(now, absence);
     }
 
     /// Sends the replies, acknowledgements and probes that are due.
     pub fn tick(&mut self, now: Time) {
+        self.now = now;
         self.release(now);
         while let Some((to, payload)) = self.read_window.pop(now) {
             let bytes = HEADER_BYTES + payload.len();

@@ -4,120 +4,128 @@
 //! meanwhile. So a token bucket models the queue. It drains at the measured rate, and faster if acknowledgements show
 //! that the queue has. The rate is steered so that the quickest frame of each round trip waits for [`QUEUE_S`].
 
+use super::distance::{Distance, Trip};
+use crate::k;
 use coscatter_base::{Rank, Time};
 use std::time::Duration;
 
-/// News of a death has under half a second for about ten hops, and each passes two links.
-const QUEUE_S: f64 = 0.010;
-/// With a wait under this, the link counts as having had room.
-const EMPTY_S: f64 = QUEUE_S * 0.3;
-/// How far ahead of the rate a rank may send once a queue has shown, so that a late timer leaves no gap.
-const LEAD_S: f64 = 0.008;
-/// A queue that is too long or too short is put right over this time. Any less, and noise would move the rate.
-const STEERING_S: f64 = 0.4;
-/// A link that was slow and has no queue may have recovered, so it is offered this much more, as in BBR.
-const PROBING_GAIN: f64 = 1.25;
-/// The rate is measured over about so long, in steps that are too long for a shaper's burst to fill.
-const MEMORY_S: f64 = 0.5;
-const LEAST_STEP_S: f64 = 0.04;
-/// A rank is starved if its rate is under this part of the usual one, which is its mean over about so long.
-const STARVED_PART: f64 = 0.7;
-const USUAL_S: f64 = 10.0;
-/// Added to every rank's rate, which makes the shares of the ranks on one link equal.
-const FAIR_BYTES_PER_S: f64 = 1250.0;
-/// What all ranks of a host may send before anything has been measured: at once, and in a second.
-const FIRST_BYTES: usize = 32 << 10;
-const FIRST_BYTES_PER_S: f64 = 125e3;
-/// The same, once the link looks fast.
-const GUESSED_BYTES: usize = 256 << 10;
-const LEAST_BYTES: usize = 2 << 10;
-/// After so long without bulk, the other ranks of the host may have taken this one's share.
-const IDLE: Duration = Duration::from_millis(200);
+/// What all ranks of a host may send before anything has been measured.
+const FIRST_BYTES: f64 = 32e3;
+const PACKET_BYTES: f64 = 1280.0;
+/// A link that carries this much of one rank's takes less time over an entry than encoding it would.
+const FAST_BYTES_PER_S: f64 = 100e6;
 
 /// A frame's place in this rank's bulk.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Place {
     end: u64,
-    /// What the model had in the queue with it, and the bytes from the last frame that had arrived up to it.
-    pub queued_bytes: usize,
-    pending_bytes: usize,
-}
-
-impl Place {
-    /// Whether next to nothing was on its way with it.
-    pub fn is_alone(&self) -> bool {
-        self.pending_bytes <= 2 * LEAST_BYTES
-    }
+    bytes: u32,
+    /// What the model had in the queue with it.
+    queued_bytes: u32,
 }
 
 /// A frame that has arrived.
 #[derive(Clone, Copy)]
 struct Sample {
     end: u64,
-    sent_at: Time,
-    queued_s: f64,
+    trip: Trip,
+}
+
+/// The frames of one round trip.
+#[derive(Default)]
+struct Period {
+    since: Time,
+    best: Option<Sample>,
+    frames: u32,
+    /// The first peer that has answered, and whether another has.
+    witnesses: Option<(Rank, bool)>,
 }
 
 #[derive(Default)]
 pub(super) struct Outlet {
+    pub me: u32,
     ranks_on_host: f64,
     /// Running totals of bytes.
     sent: u64,
     arrived: u64,
-    sent_at: Time,
     /// The model's queue as of a time, the most that it should hold, and the rate at which it drains.
     queued_bytes: f64,
     drained_at: Time,
-    pub window_bytes: usize,
+    depth_bytes: f64,
     bytes_per_s: f64,
+    /// When it last ran empty.
+    idle_at: Time,
     /// What the link has carried for this rank, and over how long that was measured.
     carried_per_s: f64,
     measured_s: f64,
-    /// The bytes and the seconds of the steps in which no queue lowered the rate.
-    usual: (f64, f64),
-    /// When the present round trip began, its quickest frame, and the one up to which the rate has been measured.
-    period: Time,
-    best: Option<Sample>,
+    period: Period,
+    /// The frame up to which the rate has been measured.
     last: Option<Sample>,
-    /// The first peer that has answered in this round trip, and whether another has.
-    witnesses: Option<(Rank, bool)>,
-    pub has_queued: bool,
-    /// A few packets have once left together without a wait, which they never do on a very slow link.
-    pub has_been_clear: bool,
+    took_s: f64,
+    distance: Distance,
+    /// The seconds that the link's queue last held, and when it was last of some length.
+    pub queued_s: f64,
+    has_queued: bool,
+    clear_trips: i32,
+    calm_per_s: f64,
+    /// Sums that fade, of the bytes that have arrived and of those that waited for no queue.
+    prompt: [f64; 2],
 }
 
 impl Outlet {
     pub fn new() -> Outlet {
-        let (window_bytes, bytes_per_s) = (LEAST_BYTES, FAIR_BYTES_PER_S);
-        Outlet { ranks_on_host: 1.0, window_bytes, bytes_per_s, ..Outlet::default() }
+        Outlet { ranks_on_host: 1.0, depth_bytes: PACKET_BYTES, clear_trips: 8, distance: Distance::of(k!(D0, 0.06)), ..Outlet::default() }
     }
 
     /// What has been measured outlasts a roster.
     pub fn share_link(&mut self, ranks_on_host: usize) {
         self.ranks_on_host = ranks_on_host as f64;
-        self.window_bytes = self.window_bytes.max(FIRST_BYTES / ranks_on_host);
-        self.bytes_per_s = self.bytes_per_s.max(FIRST_BYTES_PER_S / self.ranks_on_host);
+        self.depth_bytes = self.depth_bytes.max(FIRST_BYTES / self.ranks_on_host);
+        self.bytes_per_s = self.bytes_per_s.max(k!(FIRSTRATE, 60e3) / self.ranks_on_host);
     }
 
-    /// The link looks fast inwards. Until a queue shows, it is taken to be so outwards too.
-    pub fn skip_slow_start(&mut self) {
-        if !self.has_queued {
-            self.window_bytes = self.window_bytes.max(GUESSED_BYTES / self.ranks_on_host as usize);
-        }
+    pub fn has_queued(&self) -> bool {
+        self.has_queued
+    }
+
+    pub fn is_fast(&self) -> Option<bool> {
+        let [all, prompt] = self.prompt;
+        (all > 1e6 || self.has_queued()).then_some(prompt > all / 3.0 || self.carried_per_s >= FAST_BYTES_PER_S)
+    }
+
+    /// What is on its way while the link is busy.
+    pub fn flight_bytes(&self) -> usize {
+        (self.carried_per_s * (self.took_s + k!(FL, 0.025))) as usize
+    }
+
+    /// The longest frame.
+    pub fn frame_bytes(&self) -> usize {
+        let bytes = if self.has_queued() { self.depth_bytes * k!(FR, 2.0) * self.ranks_on_host.sqrt() } else { self.depth_bytes / 2.0 };
+        bytes.max(PACKET_BYTES) as usize
+    }
+
+    /// If acknowledgements fail to come, the link may have slowed. Or their senders are dead, so it never quite stops.
+    fn draining_per_s(&self) -> f64 {
+        let usual_bytes = k!(CAP, 1.5) * (self.bytes_per_s * self.took_s + self.depth_bytes) + self.frame_bytes() as f64;
+        let overdue = ((self.sent - self.arrived) as f64 / usual_bytes).clamp(1.0, 2.0);
+        self.bytes_per_s / overdue.powi(4) + PACKET_BYTES
     }
 
     pub fn drain(&mut self, now: Time) {
-        let drained = now.saturating_sub(self.drained_at).as_secs_f64() * self.bytes_per_s;
+        let drained = now.saturating_sub(self.drained_at).as_secs_f64() * self.draining_per_s();
+        if drained > self.queued_bytes + self.depth_bytes {
+            self.idle_at = now;
+        }
         (self.queued_bytes, self.drained_at) = ((self.queued_bytes - drained).max(0.0), now);
     }
 
     pub fn has_room(&self) -> bool {
-        self.queued_bytes < self.window_bytes as f64
+        self.queued_bytes < self.depth_bytes
     }
 
-    /// Whether this rank sends far less than its link has usually carried for it.
-    pub fn is_starved(&self) -> bool {
-        self.bytes_per_s * self.usual.1 < STARVED_PART * self.usual.0
+    /// Whether an acknowledgement is needed soon.
+    pub fn is_filling(&self) -> bool {
+        self.queued_bytes > self.depth_bytes / 4.0
     }
 
     /// When there will be room, if no acknowledgement makes it sooner.
@@ -125,80 +133,91 @@ impl Outlet {
         if self.has_room() {
             return Time::ZERO;
         }
-        let wait_s = (self.queued_bytes + 1.0 - self.window_bytes as f64) / self.bytes_per_s;
+        let wait_s = (self.queued_bytes + 1.0 - self.depth_bytes) / self.draining_per_s();
         self.drained_at + Duration::from_secs_f64(wait_s.clamp(1e-4, 1.0))
     }
 
-    pub fn send(&mut self, now: Time, bytes: usize) -> Place {
-        if now > std::mem::replace(&mut self.sent_at, now) + IDLE {
-            self.carried_per_s /= self.ranks_on_host;
-            let first_per_s = FIRST_BYTES_PER_S / self.ranks_on_host;
-            self.bytes_per_s = self.bytes_per_s.min(self.carried_per_s.max(first_per_s));
-            (self.best, self.last, self.measured_s) = (None, None, 0.0);
-        }
+    pub fn send(&mut self, bytes: usize) -> Place {
         self.sent += bytes as u64;
         self.queued_bytes += bytes as f64;
-        let pending_bytes = (self.sent - self.arrived) as usize;
-        Place { end: self.sent, queued_bytes: self.queued_bytes as usize, pending_bytes }
+        Place { end: self.sent, bytes: bytes as u32, queued_bytes: self.queued_bytes as u32 }
     }
 
-    /// A frame has arrived, so all earlier ones have left, whomever they were for.
-    pub fn arrived(&mut self, now: Time, place: Place) {
+    /// A frame has arrived at `peer`, so all earlier ones have left, whomever they were for.
+    pub fn judge(&mut self, now: Time, peer: Rank, place: Place, trip: Trip) {
+        let target = k!(TO, 0.025);
         self.drain(now);
         self.arrived = self.arrived.max(place.end);
         self.queued_bytes = self.queued_bytes.min((self.sent - self.arrived) as f64);
-    }
+        let bytes = f64::from(place.bytes);
+        let is_prompt = trip.wait_s < 0.001 + bytes / FAST_BYTES_PER_S / self.ranks_on_host;
+        let kept = 4e6 / (4e6 + bytes);
+        self.prompt = [self.prompt[0] * kept + bytes, self.prompt[1] * kept + if is_prompt { bytes } else { 0.0 }];
 
-    /// A frame for `peer` that was to be acknowledged at once has waited so long in queues on its way.
-    pub fn judge(&mut self, now: Time, peer: Rank, place: Place, sent_at: Time, queued: Duration) {
-        let sample = Sample { end: place.end, sent_at, queued_s: queued.as_secs_f64() };
-        if sample.queued_s <= EMPTY_S {
-            self.has_been_clear |= place.queued_bytes >= 2 * LEAST_BYTES;
-            // So a fast link has next to no slow start. If it was a shaper's burst, the peers' windows bound the harm.
-            let is_quick = !self.has_queued && now.saturating_sub(sent_at).as_secs_f64() <= EMPTY_S;
-            self.window_bytes = self.window_bytes.max(place.queued_bytes * if is_quick { 8 } else { 2 });
+        if self.clear_trips >= k!(FREE, 4.0) as i32 {
+            let growth = (target * k!(QG, 0.5) / (trip.wait_s - self.distance.seconds).max(0.0)).min(if trip.is_vague { 2.0 } else { 8.0 });
+            self.depth_bytes = self.depth_bytes.max(f64::from(place.queued_bytes) * growth);
         }
-        let best = self.best.filter(|best| best.queued_s < sample.queued_s).unwrap_or(sample);
-        self.best = Some(best);
+
+        // Its own bytes are no queue.
+        let own_s = (bytes / self.depth_bytes * target / self.ranks_on_host).min(k!(FR, 2.0) * target).min(trip.wait_s);
+        let sample = Sample { end: place.end - u64::from(place.bytes), trip: Trip { wait_s: trip.wait_s - own_s, ..trip } };
+        let rank = |it: &Sample| (it.trip.is_vague, it.trip.wait_s);
+        let period = &mut self.period;
+        let best = *period.best.insert(period.best.filter(|best| rank(best) < rank(&sample)).unwrap_or(sample));
+        period.frames += 1;
+        let (first, has_second) = period.witnesses.get_or_insert((peer, false));
+        *has_second |= *first != peer;
         let last = *self.last.get_or_insert(sample);
         // A queue that only one peer shows may be at its end.
-        let (first, has_second) = self.witnesses.get_or_insert((peer, false));
-        *has_second |= *first != peer;
-        if sent_at < self.period || (best.queued_s > QUEUE_S && !*has_second) {
+        let is_doubtful = best.trip.wait_s > self.distance.seconds + target && (!*has_second || period.frames < k!(NF, 4.0) as u32);
+        if trip.sent_at < period.since || is_doubtful || now < period.since + Duration::from_secs_f64(k!(PER, 0.04)) {
             return;
         }
-        let took_s = best.sent_at.saturating_sub(last.sent_at).as_secs_f64() + best.queued_s - last.queued_s;
-        if took_s >= LEAST_STEP_S && best.end > last.end {
-            self.steer((best.end - last.end) as f64, took_s, best.queued_s);
+        self.period = Period { since: now, ..Period::default() };
+        if best.end > last.end {
+            self.steer(now, last, best);
             self.last = Some(best);
         }
-        (self.period, self.best, self.witnesses) = (now, None, None);
     }
 
-    /// The link has carried so many `bytes` in `took_s`, and then had this queue.
-    fn steer(&mut self, bytes: f64, took_s: f64, queued_s: f64) {
-        if queued_s <= EMPTY_S {
+    fn steer(&mut self, now: Time, last: Sample, best: Sample) {
+        let target = k!(TO, 0.025);
+        let has_grown = self.distance.review(now, best.trip, target);
+        let bytes = (best.end - last.end) as f64;
+        let sent_s = best.trip.sent_at.saturating_sub(last.trip.sent_at).as_secs_f64();
+        let took_s = (sent_s + best.trip.wait_s - last.trip.wait_s).max(0.01);
+        let queued_s = (best.trip.wait_s - self.distance.seconds).max(0.0);
+        let was_busy = self.idle_at <= last.trip.sent_at;
+        let is_clear = queued_s <= target * k!(EMPTY, 0.4);
+        let is_full = !is_clear && (was_busy || queued_s > 8.0 * target);
+        self.clear_trips = if is_clear { (self.clear_trips + 1).min(8) } else if is_full { 0 } else { self.clear_trips };
+        if has_grown {
+            self.carried_per_s = self.calm_per_s.clamp(self.carried_per_s, 4.0 * self.carried_per_s);
+        } else if queued_s <= target {
+ self.calm_per_s = self.carried_per_s;
+}
+        if !is_full {
             // It could have carried more.
-            self.carried_per_s = self.carried_per_s.max(bytes / took_s);
-            self.measured_s = took_s.min(MEMORY_S);
+            self.carried_per_s = self.carried_per_s.max(bytes / took_s.max(k!(PER, 0.04)));
+            self.measured_s = self.measured_s.min(took_s);
         } else {
             // A ratio of sums, in which an error in one frame's delay cancels out with the next step.
-            let earlier_s = self.measured_s * MEMORY_S / (MEMORY_S + took_s);
+            let earlier_s = self.measured_s * k!(MEM, 0.4) / (k!(MEM, 0.4) + took_s);
             self.measured_s = earlier_s + took_s;
             self.carried_per_s = (self.carried_per_s * earlier_s + bytes) / self.measured_s;
         }
-        if queued_s > QUEUE_S {
-            self.window_bytes = ((self.carried_per_s * LEAD_S) as usize).max(LEAST_BYTES);
+        let factor = (1.0 + (target - queued_s) * if is_clear { 2f64.powi(self.clear_trips - 1) } else { 1.0 } / k!(STEER, 0.3).max(2.0 * took_s.min(best.trip.took_s))).clamp(k!(MINF, 0.25), 2.0);
+        self.bytes_per_s = self.carried_per_s * factor;
+        if is_full {
+            self.depth_bytes = (self.carried_per_s * target).max(PACKET_BYTES);
             self.has_queued = true;
         } else {
-            let kept = USUAL_S / (USUAL_S + took_s);
-            self.usual = (self.usual.0 * kept + bytes, self.usual.1 * kept + took_s);
+            self.depth_bytes = self.depth_bytes.max(self.carried_per_s * target);
         }
-        let factor = if queued_s <= EMPTY_S && self.is_starved() {
-            PROBING_GAIN
-        } else {
-            (1.0 + (QUEUE_S - queued_s) / STEERING_S).max(0.5)
-        };
-        self.bytes_per_s = self.carried_per_s * factor + FAIR_BYTES_PER_S;
+        (self.queued_s, self.took_s) = (queued_s, best.trip.took_s - (queued_s - target).max(0.0));
+        if k!(TRACE, -1.0) == f64::from(self.me) || k!(TRACE, -1.0) == -2.0 {
+            eprintln!("O {} {:.3} q {:.1} d {:.1} rtt {:.1} vague {} busy {} got {:.0} carried {:.0} rate {:.0} depth {:.0} pend {}", self.me, now.as_secs_f64(), queued_s * 1e3, self.distance.seconds * 1e3, best.trip.took_s * 1e3, best.trip.is_vague, was_busy, bytes / took_s / 1e3, self.carried_per_s / 1e3, self.bytes_per_s / 1e3, self.depth_bytes, self.sent - self.arrived);
+        }
     }
 }

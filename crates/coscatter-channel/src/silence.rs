@@ -1,15 +1,16 @@
 //! Which peers don't answer, and the silences that are not their fault.
 
 use super::Channels;
+use super::clock::Wait;
 use super::frame::{Header, Kind, Way};
-use super::peer::{Health, Peer};
+use super::peer::{Health, Lane, Peer};
 use coscatter_base::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How late a rank is when the voters are asked to ping it. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
 pub const PING_WAIT: Duration = Duration::from_millis(600);
-/// A frame that takes longer has met a queue that the throttle did not foresee. A header can't tell of a much longer absence.
+/// A frame that takes longer has met a queue that the throttle did not foresee.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 
 impl Channels {
@@ -93,19 +94,16 @@ impl Channels {
     /// keep coming from its host meanwhile, ever later, so all ranks there get as much more time as those have waited.
     /// A rank that hangs is named later by the wait at most. A host that goes silent is named a timeout after its last frame,
     /// which is later than promised (bug 43). Counting from when frames were sent would keep that promise, but fail living hosts.
-    pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
+    pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header, wait: Wait) {
         let from = header.from.0;
         let (Some(roster), Some(peer)) = (&self.roster, self.peers.get(&from)) else { return };
         let acknowledged = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]).last());
-        let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.at).max();
-        let mut wait = now.saturating_sub(sent_at.unwrap_or(now));
-        // Only bulk counts, since that stops if its sender hears nothing. Probes would go on, and clocks drift.
-        if header.kind == Kind::Bulk {
-            let back_ms = (now.as_millis() as u32).wrapping_sub(header.clock_ms);
-            wait = wait.max(peer.backlog.path.rise(1, back_ms));
+        // Probes don't count, since they go on if their sender hears nothing.
+        if header.kind != Kind::Bulk && acknowledged.iter().all(Option::is_none) {
+            return;
         }
-        let was_absent = header.absence + self.throttle.absence.before(now) >= LONG_WAIT;
-        if wait <= LONG_WAIT || was_absent || header.way != Way::Usual || !self.is_far(from) {
+        let wait = wait.least + acknowledged[Lane::Bulk as usize].map_or(Duration::ZERO, |_| header.wait.least);
+        if wait <= LONG_WAIT || header.way != Way::Usual || !self.is_far(from) {
             return;
         }
         let topology = roster.topology();

@@ -4,6 +4,7 @@ mod fragments;
 mod hedges;
 mod stalls;
 
+use super::throttle::MAX_STRANGERS;
 use super::*;
 use coscatter_base::{Durability, HostName, JobConfig, MemberInfo, Policy};
 use proptest::prelude::*;
@@ -328,12 +329,9 @@ fn any_frame() -> impl Strategy<Value = Frame> {
             hops,
             eager: hops % 2 == 0,
             has_more: hops % 3 == 0,
-            speed: window::Speed::ALL[usize::from(hops) / 5 % 3],
-            is_second: hops % 4 == 0,
-            is_below_share: hops % 11 == 0,
-            is_brisk: hops % 7 == 0,
-            clock_ms: !number,
-            absence: Duration::from_millis(4 * u64::from(hops)),
+            wait: Wait { least: Duration::from_millis(u64::from(hops).pow(2)), is_vague: hops % 7 == 0 },
+            inflow_per_s: u64::from(number),
+            clock_us: !number,
             from,
             to,
             way,

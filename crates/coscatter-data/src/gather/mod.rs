@@ -257,11 +257,6 @@ impl Gather {
         self.tools.outbox.stats.writes + self.tools.outbox.stats.entries_merged
     }
 
-    /// The bytes of this rank's output, once it has begun to read its indices.
-    pub fn input_bytes(&self) -> usize {
-        self.tools.outbox.stats.writes as usize * self.context.spec.ty.bytes()
-    }
-
     /// Whether the output is whole. Others may still ask.
     pub fn is_done(&self) -> bool {
         self.asker.is_done(&self.context) && self.stager.is_done()

@@ -330,11 +330,6 @@ impl Exchange {
         self.routed.outbox.stats.writes + self.routed.outbox.stats.entries_merged
     }
 
-    /// The bytes of this rank's values, once it has begun to read them.
-    pub fn input_bytes(&self) -> usize {
-        self.routed.outbox.stats.writes as usize * self.context.spec.ty.bytes()
-    }
-
     /// Whether the caller's input is still needed.
     pub fn holds_input(&self) -> bool {
         self.source.holds_input()

@@ -45,10 +45,7 @@ impl Queue {
         let mut parts = [IoSlice::new(&[]); 2 * FRAMES_A_WRITE];
         let (mut used, mut offered) = (0, 0);
         for (Waiting { frame, .. }, done) in begun.chain(fresh).take(FRAMES_A_WRITE) {
-            if used > 0 && frame.begins_a_packet() {
-                transport.end_packet_with_next_write();
-                break;
-            } else if offered >= enough {
+            if offered >= enough {
                 break;
             }
             parts[used] = IoSlice::new(&frame.header[done.min(HEADER_BYTES)..]);

@@ -205,16 +205,6 @@ impl Socket {
         Ok(net::sendmsg(self, parts, &mut control, SendFlags::NOSIGNAL)?)
     }
 
-    /// Sends as much of `parts` as fits. If that is all, TCP adds no later bytes to its last packet.
-    pub fn send_apart(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        Ok(net::sendmsg(
-            self,
-            parts,
-            &mut SendAncillaryBuffer::default(),
-            SendFlags::NOSIGNAL | SendFlags::EOR,
-        )?)
-    }
-
     /// Appends from 1 to `limit` bytes, for which `into` must have room. The end of the stream is an error.
     pub fn append(&self, into: &mut Vec<u8>, limit: usize) -> io::Result<usize> {
         let count = self.fill(&mut into.spare_capacity_mut()[..limit])?;

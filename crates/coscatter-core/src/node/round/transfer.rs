@@ -92,10 +92,6 @@ impl Transfer {
         either!(self, it => it.entries())
     }
 
-    pub fn input_bytes(&self) -> usize {
-        either!(self, it => it.input_bytes())
-    }
-
     pub fn is_done(&self) -> bool {
         either!(self, it => it.is_done())
     }

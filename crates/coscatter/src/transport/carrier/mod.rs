@@ -32,9 +32,6 @@ pub(super) trait Transport: Send {
     /// Takes as much of `parts` as fits.
     fn write(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize>;
 
-    /// What follows the next write should leave in other packets.
-    fn end_packet_with_next_write(&mut self) {}
-
     /// Whether a read costs so much that it pays to fetch several frames at once, and copy them.
     fn reads_are_dear(&self) -> bool;
 

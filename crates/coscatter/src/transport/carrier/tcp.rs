@@ -14,7 +14,6 @@ pub(in crate::transport) struct Stream {
     writable: bool,
     /// The end of the stream has been signalled, and will not be again.
     ending: bool,
-    ends_packet: bool,
     written: u64,
     /// How many of those bytes had arrived at the last look, and since when the rest has been seen waiting.
     arrived: u64,
@@ -31,7 +30,6 @@ impl Stream {
             readable: true,
             writable: true,
             ending: false,
-            ends_packet: false,
             written: 0,
             arrived: 0,
             waiting_since: None,
@@ -70,17 +68,10 @@ impl Transport for Stream {
     }
 
     fn write(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        let count = if_ready(match std::mem::take(&mut self.ends_packet) {
-            true => self.socket.send_apart(parts),
-            false => self.socket.send(parts, &[]),
-        })?;
+        let count = if_ready(self.socket.send(parts, &[]))?;
         self.writable = count.is_some();
         self.written += count.unwrap_or(0) as u64;
         Ok(count.unwrap_or(0))
-    }
-
-    fn end_packet_with_next_write(&mut self) {
-        self.ends_packet = true;
     }
 
     fn reads_are_dear(&self) -> bool {
