@@ -785,6 +785,12 @@ coscatter_status coscatter_pattern_gather(const struct coscatter_pattern *patter
 // Collective: coscatter_refuse, for a caller that has only the pattern at hand.
 coscatter_status coscatter_pattern_refuse(const struct coscatter_pattern *pattern, const char *why);
 
+// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
+coscatter_status coscatter_refuse_with(const struct coscatter_world *world,
+                                       const struct coscatter_pattern *pattern,
+                                       const char *why,
+                                       const struct coscatter_options *options);
+
 // Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
 coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern, size_t *bytes);
 
@@ -911,12 +917,6 @@ coscatter_status coscatter_wait(struct coscatter_pending **pending,
 // Collective: takes this rank's place in the next round, and fails it everywhere as bad input, saying `why`.
 // For a rank that cannot make its input. It never returns COSCATTER_OK.
 coscatter_status coscatter_refuse(const struct coscatter_world *world, const char *why);
-
-// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
-coscatter_status coscatter_refuse_with(const struct coscatter_world *world,
-                                       const struct coscatter_pattern *pattern,
-                                       const char *why,
-                                       const struct coscatter_options *options);
 
 // Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.
 coscatter_status coscatter_begin_refusal(const struct coscatter_world *world,

@@ -139,6 +139,22 @@ pub unsafe extern "C" fn coscatter_pattern_refuse(
     guard(|| Err(given(pattern, "pattern")?.0.refuse(why).into()))
 }
 
+/// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_refuse_with(
+    world: Option<&WorldHandle>,
+    pattern: Option<&PatternHandle>,
+    why: *const c_char,
+    options: Option<&Options>,
+) -> Code {
+    // SAFETY: it is the caller's C string, used only during this call.
+    let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
+    guard(|| match (pattern.filter(|_| world.is_none()), Options::deadline_of(options)) {
+        (Some(pattern), deadline) => Err(pattern.0.refuse_within(why, deadline).into()),
+        (None, deadline) => Err(given(world, "world")?.0.refuse_within(why, deadline).into()),
+    })
+}
+
 /// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_pattern_bytes(

@@ -7,7 +7,6 @@ use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::options::Options;
 use crate::output::Output;
-use crate::pattern::PatternHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, World, with_element};
@@ -153,22 +152,6 @@ pub unsafe extern "C" fn coscatter_refuse(world: Option<&WorldHandle>, why: *con
     // SAFETY: it is the caller's C string, used only during this call.
     let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
     guard(|| Err(given(world, "world")?.0.refuse(why).into()))
-}
-
-/// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn coscatter_refuse_with(
-    world: Option<&WorldHandle>,
-    pattern: Option<&PatternHandle>,
-    why: *const c_char,
-    options: Option<&Options>,
-) -> Code {
-    // SAFETY: it is the caller's C string, used only during this call.
-    let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
-    guard(|| match (pattern.filter(|_| world.is_none()), Options::deadline_of(options)) {
-        (Some(pattern), deadline) => Err(pattern.0.refuse_within(why, deadline).into()),
-        (None, deadline) => Err(given(world, "world")?.0.refuse_within(why, deadline).into()),
-    })
 }
 
 /// Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.

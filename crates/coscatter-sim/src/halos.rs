@@ -4,9 +4,8 @@
 
 use crate::agenda::Draw;
 use crate::grids;
-use crate::judge::reference;
+use crate::reference::{self, Batch};
 use crate::scenario::Scenario;
-use crate::workload::{Batch, Shape};
 use anyhow::{Result, anyhow, ensure};
 use coscatter_base::{Host, Layout, Op, Order, Rank, Round, Spec, mix};
 use coscatter_core::halo::{FieldMut, Fields, Halo, Lists, Rendezvous};
@@ -101,19 +100,24 @@ pub struct HaloRound {
 pub type Kept = Option<(u64, Rc<Halo>)>;
 
 impl HaloRound {
-    /// The shape of a halo's round, with the operation, the type and the values of a `plain` one. A gather becomes a fill.
-    pub fn shape(scenario: &Scenario, round: Round, mut plain: Shape) -> Shape {
-        let (mesh_number, spec, width) =
-            (round.0 / ROUNDS_A_MESH, plain.spec, plain.spec.components as usize);
+    /// A halo's round with the operation, the type and the `values` of a plain one, and the spec and layout of the scatter
+    /// that serves it. A gather becomes a fill.
+    pub fn draw(
+        scenario: &Scenario,
+        round: Round,
+        (spec, is_gather): (Spec, bool),
+        values: impl Fn(usize, &mut Rng) -> Vec<u64>,
+    ) -> (HaloRound, Spec, Layout) {
+        let (mesh_number, width) = (round.0 / ROUNDS_A_MESH, spec.components as usize);
         let mesh = Mesh::draw(&mut Rng::with_seed(mix(scenario.seed) ^ mesh_number), scenario);
-        let op = (!plain.is_gather || matches!(mesh, Mesh::Nodes(_))).then_some(spec.op);
+        let op = (!is_gather || matches!(mesh, Mesh::Nodes(_))).then_some(spec.op);
         let (rng, places) = (
             &mut Rng::with_seed(scenario.seed ^ mix(round.0)),
             Vec::from_iter((0..scenario.size()).map(|rank| mesh.places(rank))),
         );
         let lengths = places.iter().map(|arrays| arrays.iter().map(Vec::len).collect()).collect();
         let places = Vec::from_iter(places.iter().map(|arrays| arrays.concat()));
-        let before = Vec::from_iter(places.iter().map(|its| plain.with_values(vec![0; its.len()], rng).bits));
+        let before = Vec::from_iter(places.iter().map(|its| values(its.len(), rng)));
         let mut terms = Batch { cells: Vec::new(), bits: Vec::new(), first_index: 0 };
         let mut sources = std::collections::BTreeMap::<u64, Vec<&[u64]>>::new();
         for (place, bits) in places.iter().flatten().zip(before.iter().flat_map(|it| it.chunks(width))) {
@@ -145,9 +149,7 @@ impl HaloRound {
         let (Call::Patterned { spec, pattern, .. }, ..) = round.call(scenario, Rank(0), &mut None) else {
             unreachable!("a halo has a pattern")
         };
-        (plain.spec, plain.layout, plain.is_gather) = (spec, pattern.layout().clone(), false);
-        plain.halo = Some(round.into());
-        plain
+        (round, spec, pattern.layout().clone())
     }
 
     /// A rank's call, its writes as the judge should see them, and the halo that has made it.

@@ -2,8 +2,9 @@
 //! At the shoreline all keep to one.
 
 use crate::agenda::Draw;
+use crate::reference::Batch;
 use crate::scenario::{Inputs, Scenario};
-use crate::workload::{Batch, Loan, Shape};
+use crate::workload::{Loan, Shape};
 use coscatter_base::{Host, Input, Rank, Round, mix};
 use coscatter_data::Pattern;
 use fastrand::Rng;

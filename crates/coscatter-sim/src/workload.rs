@@ -3,6 +3,7 @@
 use crate::agenda::Draw;
 use crate::grids;
 use crate::halos::HaloRound;
+use crate::reference::Batch;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::{Pod, cast_slice};
 use coscatter_base::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
@@ -72,7 +73,10 @@ impl Shape {
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
         let mut shape = Shape::stored(scenario, round);
         if scenario.has_halos {
-            return HaloRound::shape(scenario, round, shape);
+            let values = |count, rng: &mut Rng| shape.with_values(vec![0; count], rng).bits;
+            let (halo, spec, layout) =
+                HaloRound::draw(scenario, round, (shape.spec, shape.is_gather), values);
+            return Shape { spec, layout, is_gather: false, halo: Some(halo.into()), ..shape };
         }
         shape.spec.is_unstored =
             !shape.is_gather && mix(mix(scenario.seed) ^ !round.0) % 100 < scenario.unstored_percent;
@@ -238,14 +242,6 @@ fn uneven(rng: &mut Rng, cells: u64, ranks: usize) -> Layout {
     let mut bounds: Vec<u64> = (1..ranks).map(cut).chain([0, cells]).collect();
     bounds.sort();
     Layout::ranges(bounds.windows(2).map(|pair| pair[0]..pair[1])).expect("sorted bounds make a layout")
-}
-
-/// Cells counted from 0, and the bits of their values.
-pub struct Batch {
-    pub cells: Vec<u64>,
-    pub bits: Vec<u64>,
-    /// What the caller adds to each cell. [`Loan::new`] draws it.
-    pub first_index: u64,
 }
 
 /// A batch in the types in which a caller might hold it.

@@ -1,7 +1,6 @@
 //! What all the stages of one rank's exchange know: the routes, and who talks to whom.
 
 use super::budget::{self, Budget};
-use super::credit::Grant;
 use super::error::ExchangeError;
 use crate::combine::Entry;
 use crate::plan::{Bucket, Plan, Routes};
@@ -17,6 +16,8 @@ const TURN_BYTES: usize = 128 << 10;
 /// A round whose laps have less for a connection is over before hosts have drifted apart.
 const LEAST_PAIRED_BYTES: f64 = 16e3;
 const FEWEST_LAPS: u32 = 4;
+/// A message has nine bits for its sender's cycle in the schedule.
+pub(crate) const MOST_CYCLES: u32 = (1 << 9) - 1;
 /// About what an encoded entry takes.
 const ENTRY_BYTES: f64 = 8.0;
 
@@ -98,7 +99,7 @@ impl Context {
         if has_passes && ENTRY_BYTES * pool_entries < 1.5 * bytes * self.peers as f64 {
             self.budget.lap = self.budget.band;
         }
-        self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, Grant::MOST_CYCLES / self.sweeps());
+        self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, MOST_CYCLES / self.sweeps());
         self.budget.is_paired = !self.topology().has_few_peers()
             && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);
     }

@@ -5,7 +5,7 @@
 //!
 //! Invariant: no rank is owed more than the limit. A sender that lacks credit has asked since it last got any.
 
-use super::context::Context;
+use super::context::{Context, MOST_CYCLES};
 use coscatter_base::{Bug, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,9 +26,8 @@ const LEAST_FAST_BYTES: usize = 260 << 10;
 pub(crate) struct Grant(pub [u8; 4]);
 
 impl Grant {
-    const CYCLE_SHIFT: u32 = 23;
+    const CYCLE_SHIFT: u32 = MOST_CYCLES.leading_zeros();
     pub const MOST_BYTES: usize = (1 << (Grant::CYCLE_SHIFT - 1)) - 1;
-    pub const MOST_CYCLES: u32 = u32::MAX >> Grant::CYCLE_SHIFT;
 
     pub fn new(bytes: usize, asks: bool) -> Grant {
         Grant(((bytes.min(Grant::MOST_BYTES) as u32) << 1 | u32::from(asks)).to_le_bytes())

@@ -1,7 +1,7 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
+use super::counts::Counts;
 use super::credit::Grant;
-use super::tally::Counts;
 use crate::combine::Entry;
 use crate::plan::Tiling;
 use bytemuck::{Pod, Zeroable};

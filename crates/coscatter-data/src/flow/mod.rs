@@ -6,6 +6,7 @@ pub(crate) mod cargo;
 pub(crate) mod conditions;
 pub(crate) mod conservation;
 pub(crate) mod context;
+pub(crate) mod counts;
 pub(crate) mod credit;
 pub(crate) mod dictionary;
 pub(crate) mod error;

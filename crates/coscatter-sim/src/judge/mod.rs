@@ -7,14 +7,14 @@ mod gathers;
 mod losses;
 mod outcasts;
 mod reads;
-pub mod reference;
 
 pub use reads::Question;
 
 use crate::agenda::Pid;
 use crate::checkpoints::Terms;
+use crate::reference::{self, Batch};
 use crate::scenario::{FaultMix, Scenario};
-use crate::workload::{Batch, Shape};
+use crate::workload::Shape;
 use anyhow::{Context, Result, bail, ensure};
 use checkpoints::Checkpoints;
 use coscatter_base::{

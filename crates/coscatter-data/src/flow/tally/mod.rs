@@ -8,13 +8,14 @@
 
 mod ways;
 
-pub(crate) use ways::{Level, is_wide};
+pub(crate) use super::counts::{Counts, Level};
+pub(crate) use ways::is_wide;
 
 use super::context::Context;
+use super::counts::Sources;
 use super::message::Message;
 use super::outbox::Outbox;
 use coscatter_base::{Malformed, Rank};
-use serde::{Deserialize, Serialize};
 use ways::{Place, Ways};
 
 /// What is counted. The steps close in this order.
@@ -26,17 +27,6 @@ pub(crate) enum Step {
     Sweep(u32),
     /// The entries that others merge for the blocks that it keeps, as their owner or partner.
     Moved,
-}
-
-/// The counts of some steps, for one level of their receiver.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Counts {
-    level: Level,
-    /// They follow their sender's last, and end before this step.
-    until: u32,
-    /// Entries by `step * ranks + rank`. In a message, each key is the gap from the one before, which takes a byte.
-    entries: Vec<(u64, u64)>,
-    sources: Sources,
 }
 
 impl Counts {
@@ -53,15 +43,6 @@ impl Counts {
             _ => Message::Counts(self),
         }
     }
-}
-
-/// What every rank learns of all sources. It goes with a level's first counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Sources {
-    /// How many write widely.
-    wide: u32,
-    /// Whether any has waited for a plan, which is then on its way to all.
-    has_waited: bool,
 }
 
 /// What one level is adding up.

@@ -7,6 +7,7 @@
 //! Invariant: there is one way from each source to each rank. A rank's senders at a level are just those that have it as a receiver.
 
 use crate::flow::context::Context;
+use crate::flow::counts::Level;
 use crate::flow::message::Span;
 use coscatter_base::{Host, Rank};
 
@@ -14,23 +15,6 @@ use coscatter_base::{Host, Rank};
 const MOST_HOSTS: usize = 16;
 /// So many ranks of a host share its counts' writes to sockets. Each must hear from all the others, and answer them.
 const MOST_ENDS: usize = 4;
-
-/// A place on the way, at which a rank adds up what its senders have counted. Within a rank, counts only move to later ones.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Level {
-    /// This rank's own.
-    Source,
-    /// Those of a subtree, or of a host.
-    Outbound,
-    /// Those for a subtree, or for a host.
-    Inbound,
-    /// All for this rank.
-    Total,
-}
-
-impl Level {
-    pub const ALL: [Level; 4] = [Level::Source, Level::Outbound, Level::Inbound, Level::Total];
-}
 
 pub(super) type Place = (Rank, Level);
 

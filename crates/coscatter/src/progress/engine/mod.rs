@@ -70,7 +70,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let is_stored = settings.job_config.durability == Durability::Stored;
     let (names_store, may_resize) = (config.names_store(), config.resize);
     let mut held_seeds = HeldSeeds::default();
-    // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
+    // Seeds that are free are held while the store opens. A predecessor's are free once its lock is ours.
     let (folder, opened, found, beside) = if is_stored {
         let Opened { folder, store, found, beside } =
             *opening::open(config, &settings, &key, joining.folder(), &mut held_seeds)?;

@@ -108,7 +108,7 @@ impl Job {
         self.spawn(rank);
         wait_until(|| {
             let Ok(caller) = TcpStream::connect(self.setting("COSCATTER_SEEDS")) else { return false };
-            // The rank hangs up in turn once its store is open.
+            // A port that is only held takes the call too. The rank, or its stand-in, hangs up in turn.
             caller.set_read_timeout(Some(super::PATIENCE)).unwrap();
             caller.shutdown(std::net::Shutdown::Write).and_then(|()| caller.peek(&mut [0])).is_ok()
         });

@@ -1,6 +1,5 @@
 //! The reference combine. It shares no code or method with the library: sums are of big integers.
 
-use crate::workload::Batch;
 use coscatter_base::{Op, Spec, Type};
 use num_bigint::{BigInt, BigUint, Sign};
 use std::ops::Range;
@@ -9,6 +8,14 @@ use std::ops::Range;
 const PART_WRITES: usize = 4 << 20;
 const PART_SAMPLES: usize = 64;
 const THREADS: usize = 4;
+
+/// Cells counted from 0, and the bits of their values.
+pub struct Batch {
+    pub cells: Vec<u64>,
+    pub bits: Vec<u64>,
+    /// What the caller adds to each cell. `Loan::new` draws it.
+    pub first_index: u64,
+}
 
 /// What a round must give.
 pub struct Expected {
