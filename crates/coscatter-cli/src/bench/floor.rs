@@ -76,16 +76,16 @@ impl RemoteCells {
         }
     }
 
-    /// Collective. Unites the marks, and returns a way to count this rank's share of them later.
-    pub fn unite(
-        &mut self,
-        rounds: &Rounds,
-        at: Position,
-    ) -> coscatter::Result<impl FnOnce() -> u64 + use<>> {
+    /// Ends this rank's writes.
+    pub fn end(&mut self) {
         let share = self.marks.words.len().div_ceil(self.neighbours.len());
         self.marks.pack(|word| {
             self.layout.block(self.neighbours[word / share]).start as u32 + (word % share) as u32
         });
+    }
+
+    /// Collective. Unites the marks, and returns a way to count this rank's share of them later.
+    pub fn unite(&self, rounds: &Rounds, at: Position) -> coscatter::Result<impl FnOnce() -> u64 + use<>> {
         let (united, stride) = (self.marks.scatter(rounds, at, &self.layout, Or)?, self.stride);
         Ok(move || stride * united.local().iter().map(|word| u64::from(word.count_ones())).sum::<u64>())
     }

@@ -27,9 +27,10 @@ use judge::Judge;
 use memory::Meter;
 use regroup::{Refusal, last_report_is_wrong, regroup};
 use rounds::{Phase, Rounds};
+use std::panic::resume_unwind;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use step::Stepper;
+use step::{Buffers, Stepper};
 
 const WRONG: &str = "the benchmark found a wrong answer";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -42,9 +43,14 @@ fn durability(config: &Config) -> Durability {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (config, meter) = (Config::from_env()?, Meter::start());
     let judge = (config.rank == 0).then(|| Judge::new(args, durability(&config))).transpose()?;
-    let world = World::join(config.clone())?;
+    // A replacement's join waits for its blocks, and its cores are free to fault in the buffers.
+    let (world, buffers) = std::thread::scope(|scope| {
+        let allocating = std::thread::Builder::new().spawn_scoped(scope, || Buffers::new(args, &config))?;
+        let world = World::join(config.clone())?;
+        anyhow::Ok((world, allocating.join().unwrap_or_else(|panic| resume_unwind(panic))?))
+    })?;
     let rounds = Rounds::new(&world, args.digest());
-    let stepper = Stepper::new(args, &rounds, meter)?;
+    let stepper = Stepper::new(args, &rounds, buffers, meter)?;
     let mut bench =
         Bench { args, rounds: &rounds, stepper, judge, step: 0, refusal: None, stuck_since: None };
 

@@ -8,7 +8,7 @@ use super::memory::{Meter, Peak, page_faults};
 use super::rounds::{Phase, Rounds};
 use super::workload::untouched;
 use coscatter::observe::Finish;
-use coscatter::{Layout, Stats};
+use coscatter::{Config, Layout, Stats};
 use std::time::Instant;
 
 /// The parts of a round's time, in the order of [`RankReport::stage_seconds`].
@@ -81,12 +81,36 @@ pub struct Reports {
     pub fingerprint: Verdict,
 }
 
-/// A rank's buffers. They are made once, so that the rest of the process's memory is the library's.
+/// A rank's large buffers. They are made once, so that the rest of the process's memory is the library's.
+pub struct Buffers {
+    grid: Layout,
+    input: Input,
+    reference: Reference,
+}
+
+impl Buffers {
+    pub fn new(args: &Args, config: &Config) -> anyhow::Result<Buffers> {
+        let grid = Layout::blocks(args.cells(), config.size);
+        let input = Input::new(args, args.writes_of_step(config.size, 0).count(config.rank))?;
+        Ok(Buffers { input, reference: Reference::new(args, &grid)?, grid })
+    }
+}
+
+/// What a step's writes have given the checks, beside the reference's own tallies.
+struct Checks {
+    step: u32,
+    fingerprint: Fingerprint,
+    reference_layout: Layout,
+}
+
 pub struct Stepper<'a> {
     args: &'a Args,
     rounds: &'a Rounds<'a>,
     pub grid: Layout,
     input: Input,
+    /// The step whose writes are in `input` and `remote`.
+    input_step: Option<u32>,
+    checks: Option<Checks>,
     pub reference: Reference,
     pub remote: RemoteCells,
     meter: Meter,
@@ -97,11 +121,14 @@ pub struct Stepper<'a> {
 }
 
 impl<'a> Stepper<'a> {
-    pub fn new(args: &'a Args, rounds: &'a Rounds, meter: Meter) -> anyhow::Result<Stepper<'a>> {
-        let world = rounds.world;
-        let grid = Layout::blocks(args.cells(), world.size());
-        let input = Input::new(args, args.writes_of_step(world.size(), 0).count(world.rank()))?;
-        let (reference, remote) = (Reference::new(args, &grid)?, RemoteCells::new(world, &grid)?);
+    pub fn new(
+        args: &'a Args,
+        rounds: &'a Rounds,
+        buffers: Buffers,
+        meter: Meter,
+    ) -> anyhow::Result<Stepper<'a>> {
+        let (world, Buffers { grid, input, reference }) = (rounds.world, buffers);
+        let remote = RemoteCells::new(world, &grid)?;
         let meter = meter.excluding(input.held_bytes() + reference.held_bytes() + remote.held_bytes())?;
         let memory_bound_bytes =
             world.memory_bound_bytes(&grid).max(world.memory_bound_bytes(remote.layout()));
@@ -110,6 +137,8 @@ impl<'a> Stepper<'a> {
             rounds,
             grid,
             input,
+            input_step: None,
+            checks: None,
             reference,
             remote,
             meter,
@@ -118,30 +147,49 @@ impl<'a> Stepper<'a> {
         })
     }
 
-    /// Makes the step's writes, and in the same pass all that the checks and the floor need of them.
-    fn prepare(&mut self, step: u32) -> Fingerprint {
+    /// One pass over the step's writes, for the input and the floor, or for the checks, or both. A retry needs none.
+    fn prepare(&mut self, step: u32, wants_checks: bool) {
+        let for_input = self.input_step.replace(step) != Some(step);
+        let for_checks = wants_checks && self.checks.as_ref().is_none_or(|it| it.step != step);
+        if !for_input && !for_checks {
+            return;
+        }
         let rank = self.rounds.world.rank();
         let writes = self.args.writes_of_step(self.grid.ranks(), step);
         let mut fingerprint = Fingerprint::new(self.args.op, &writes);
-        self.reference.begin(&writes, self.grid.block(rank));
-        self.remote.begin(&writes);
+        if for_input {
+            self.remote.begin(&writes);
+        }
+        if for_checks {
+            self.reference.begin(&writes, self.grid.block(rank));
+        }
         let (mut all, mut batch) = (writes.of_rank(rank), Vec::with_capacity(BATCH_WRITES));
         for first in (0..writes.count(rank) as usize).step_by(BATCH_WRITES) {
             batch.clear();
             batch.extend(all.by_ref().take(BATCH_WRITES));
-            self.input.set(first, &batch);
-            fingerprint.add(&batch);
-            self.reference.add(&batch);
-            self.remote.add(&batch);
+            if for_input {
+                self.input.set(first, &batch);
+                self.remote.add(&batch);
+            }
+            if for_checks {
+                fingerprint.add(&batch);
+                self.reference.add(&batch);
+            }
         }
-        fingerprint
+        if for_input {
+            self.remote.end();
+        }
+        if for_checks {
+            self.checks =
+                Some(Checks { step, fingerprint, reference_layout: self.reference.end(&self.grid) });
+        }
     }
 
     /// Collective. `on_start` is called as the clock starts. Only rank 0 gets reports.
     pub fn run(&mut self, step: u32, on_start: impl FnOnce()) -> coscatter::Result<Option<Reports>> {
         let (rounds, world) = (self.rounds, self.rounds.world);
-        let fingerprint = self.prepare(step);
-        let reference_layout = self.reference.end(&self.grid);
+        // The survivors still have their input, and wait for a replacement alone. So it leaves its checks for later.
+        self.prepare(step, self.checks.is_some() || !world.restarted());
 
         let (timed, peak) = self.meter.during(|| {
             // A commit reaches all ranks together however heavy its round was, so this is the barrier.
@@ -153,12 +201,14 @@ impl<'a> Stepper<'a> {
             coscatter::Result::Ok((self.began.elapsed(), page_faults() - faults_before, block, count_remote))
         });
         let (elapsed, page_faults, block, count_remote) = timed?;
+        self.prepare(step, true);
+        let Checks { fingerprint, reference_layout, .. } = self.checks.as_ref().expect("they are prepared");
 
         let (values, stats) = (block.values(self.args, world.size()), block.stats());
         let comparison = self.reference.compare(
             rounds,
             Phase::Reference.of(step),
-            &reference_layout,
+            reference_layout,
             self.grid.block(world.rank()),
             &values,
         )?;
@@ -180,7 +230,7 @@ impl<'a> Stepper<'a> {
             imbalance: fingerprint.less_block(values.iter()),
             digest: values.digest(),
         };
-        self.memory_bound_bytes = self.memory_bound_bytes.max(world.memory_bound_bytes(&reference_layout));
+        self.memory_bound_bytes = self.memory_bound_bytes.max(world.memory_bound_bytes(reference_layout));
         let ranks = rounds.gather(Phase::Report.of(step), &report)?;
         let fingerprint = fingerprint.judge(ranks.iter().map(|rank| rank.imbalance));
         Ok((world.rank() == 0).then_some(Reports { ranks, fingerprint }))

@@ -220,11 +220,9 @@ impl Aim {
         let cell = match *self {
             Aim::Even { first, cells } => first + random.below(cells),
             Aim::Shore { cells, share, first, hot, gap } => {
-                if random.unit() < share {
-                    first + gap * random.below(hot)
-                } else {
-                    random.below(cells)
-                }
+                let (first, gap, count) =
+                    [(0, 1, cells), (first, gap, hot)][usize::from(random.unit() < share)];
+                first + gap * random.below(count)
             }
             Aim::Zipf { cells, log_cells } => ((log_cells * random.unit()).exp() as u64 - 1) % cells,
             Aim::Halo { cells, block, before_own_after: [before, own, after] } => {
