@@ -33,11 +33,12 @@ class Cluster:
         self.storm = [tidewater, "--width=96", "--particles=20000", f"--steps={STEPS}"]
         # A loopback address that no other test has.
         self.seed = socket.inet_ntoa((0x7F40_0000 | os.getpid()).to_bytes(4, "big")), next(PORTS)
+        self.seeds, self.timeout = ["{}:{}".format(*self.seed)], "300s"
         run("coscatter", "key", folder / "key")
 
     def spawn(self, name, *arguments):
-        settings = dict(HOST=name, BUDGET="16MiB", RECORD="record", TIMEOUT="300s", KEY_FILE="key")
-        settings["SEEDS"] = "{}:{}".format(*self.seed)
+        settings = dict(HOST=name, BUDGET="16MiB", RECORD="record", TIMEOUT=self.timeout, KEY_FILE="key")
+        settings["SEEDS"] = ",".join(self.seeds)
         environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
         with open(self.folder / f"{name}.log", "w") as log:
             pipes = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=self.folder)
@@ -47,6 +48,7 @@ class Cluster:
         name, self.machines = f"m{self.machines}", self.machines + 1
         # A spare's second rank is slow to start, so the job could go on with only the first.
         delay = "sleep $((COSCATTER_RANK % 2 * 5));" if "--spare" in options else ""
+        delay += "while [ -e hold-$COSCATTER_HOST-$COSCATTER_RANK ]; do sleep 0.05; done;"
         program = [
             "sh",
             "-c",
@@ -136,6 +138,53 @@ def test_a_drain_waits_for_a_spare_has_a_checkpoint_taken_and_repeats_no_step(cl
     cluster.go_on()
     assert cluster.finish(host) == 0 and cluster.taken() == {"m6": ranks}
     assert f"has left {host}" in cluster.said("drain") and cluster.said(host).count("shut out") == 2
+
+
+def test_a_drain_whose_command_is_ended_while_the_ranks_move_repeats_no_step(cluster):
+    cluster.start()
+    (hold := cluster.folder / "hold-m6-10").touch()
+    (cluster.folder / "hold-m6-11").symlink_to(hold)
+    cluster.add("--spare")
+    cluster.spawn("drain", "drain", "m5")
+    cluster.hear("drain", "next checkpoint")
+    cluster.go_on()
+    cluster.hear("m6", "taking over")
+    cluster.commands["drain"].kill()
+    # A drain that has not begun to move is called off within 5 s.
+    time.sleep(7)
+    hold.unlink()
+    cluster.hear("m0", "back at the checkpoint")
+    cluster.commands["m5"].terminate()
+    assert cluster.finish("m5", "drain") == 0 and cluster.taken() == {"m6": [10, 11]}
+
+
+def test_one_more_spare_does_if_the_first_ends_when_only_one_of_its_ranks_has_started(cluster):
+    # The next spare waits for the lease of the first, which lasts a timeout.
+    cluster.timeout = "10s"
+    cluster.start()
+    (cluster.folder / "hold-m6-11").touch()
+    cluster.add("--spare")
+    cluster.spawn("drain", "drain", "m5")
+    cluster.hear("drain", "next checkpoint")
+    cluster.go_on()
+    wait((cluster.folder / "m6/rank-10").exists, "the first rank starts")
+    # Time for it to join, if it could.
+    time.sleep(3)
+    cluster.commands["m6"].terminate()
+    cluster.add("--spare")
+    assert cluster.finish("m5", "m6") == 0 and cluster.taken() == {"m6": [10, 11], "m7": [10, 11]}
+
+
+def test_a_spare_takes_over_the_host_of_rank_0_though_the_holders_of_its_blocks_restart(cluster):
+    cluster.start("--max-restarts=1", every=4)
+    cluster.commands["m0"].terminate()
+    cluster.code("m0")
+    shutil.rmtree(cluster.folder / "m0")
+    for holder in (4, 5):
+        cluster.signal(holder, signal.SIGKILL)
+    cluster.go_on()
+    cluster.add("--spare")
+    assert cluster.finish("m0") <= 4 and cluster.taken() == {"m6": [0, 1]}
 
 
 def test_a_drained_host_is_absorbed_by_two_others(cluster):

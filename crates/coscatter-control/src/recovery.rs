@@ -125,6 +125,8 @@ pub(crate) struct Attempt {
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
+    /// This rank puts off its answer to the membership check, until a spare has started all its ranks.
+    pub awaits_spare: bool,
     pub recovery_state: Option<RecoveryState>,
     pub handover: Option<Handover>,
     /// The epoch that it goes on from, once that is known.
@@ -150,6 +152,7 @@ impl Attempt {
             handed_over: None,
             step: Step::MembershipCheck,
             awaited: BTreeSet::new(),
+            awaits_spare: false,
             recovery_state: None,
             handover: None,
             last: None,

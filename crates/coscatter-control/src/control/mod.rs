@@ -320,7 +320,8 @@ impl Control {
         self.directory.withdraw(now, Stop::CannotJoin { rank: self.settings.rank, cause });
     }
 
-    pub fn post(&mut self, mail: &Mail, bytes: &[u8]) {
+    /// `is_settled` is as for [`vacancy_message`](Self::vacancy_message).
+    pub fn post(&mut self, mail: &mut Mail, bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) {
         self.directory.world.is_leaving = self.is_leaving();
         self.directory.handle(
             mail.now,
@@ -328,6 +329,7 @@ impl Control {
             self.coordinator.as_ref().map(|coordinator| || coordinator.missed(mail)),
         );
         self.answer_newcomer(mail);
+        self.vacancy_post(mail, is_settled);
     }
 
     pub fn coordinator_message(
@@ -425,6 +427,9 @@ impl Control {
     pub fn tick(&mut self, mail: &mut Mail, own: impl FnOnce() -> Heartbeat) {
         if let Some((_, saver)) = self.resave.take_if(|(at, _)| *at <= mail.now) {
             self.save(mail, saver);
+        }
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.awaits_spare) {
+            self.answer_roll(mail.now);
         }
         self.pursue_handover(mail);
         if let Some(coordinator) = &mut self.coordinator {

@@ -110,7 +110,7 @@ impl Control {
         }
         attempt.pass_on(mail, &order);
         match order {
-            Order::MembershipCheck(_) => self.out.push_back(Output::ReportState),
+            Order::MembershipCheck(_) => self.answer_roll(mail.now),
             Order::Seal => {
                 self.pending_configs.clear();
                 self.seal();

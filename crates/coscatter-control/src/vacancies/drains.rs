@@ -1,7 +1,8 @@
 //! Hosts that the user wants the job to leave. A voter counts such a host as missed, so it is taken over like a lost one.
 //!
 //! The leader first has the program take a checkpoint, and then it starts no round, so that no step is repeated. The old
-//! processes run until their successors shut them out. A drain lasts only while it is asked for again and again.
+//! processes run until their successors shut them out. A drain lasts while it is asked for again and again, or while
+//! some of its ranks are leased: from then on it can't be called off.
 
 use super::takers::Takers;
 use crate::commit::coordinator::Coordinator;
@@ -25,7 +26,7 @@ pub enum Draining {
     AwaitsCheckpoint,
     /// Its ranks are being started elsewhere.
     Moving,
-    /// An epoch has begun with only the quickest successors, since the old processes still answer.
+    /// An epoch has begun with only the quickest absorbers' shares, since the old processes still answer.
     PartlyMoved,
 }
 
@@ -53,6 +54,7 @@ struct Drain {
     /// The round after which a checkpoint must come, if one must.
     checkpoint_after: Option<Round>,
     until: Time,
+    leased_until: Time,
 }
 
 #[derive(Default)]
@@ -67,6 +69,12 @@ fn members_on<'a>(coordinator: &'a Coordinator, host: &'a str) -> impl Iterator<
 }
 
 impl Drain {
+    fn is_on(&self, now: Time, coordinator: &Coordinator) -> bool {
+        let has_stayed =
+            |old: &MemberInfo| coordinator.roster.member_infos()[old.rank.index()].store == old.store;
+        now < self.until || (now < self.leased_until && self.members.iter().any(has_stayed))
+    }
+
     /// The host's ranks, and how it stands as the leader sees it.
     fn stage(
         &self,
@@ -106,7 +114,7 @@ impl Drains {
         takers: &Takers,
         request: &DrainRequest,
     ) -> Draining {
-        self.by_host.retain(|_, it| now < it.until && !it.members.is_empty());
+        self.by_host.retain(|_, it| it.is_on(now, coordinator) && !it.members.is_empty());
         let DrainRequest { ref host, at_once, is_partly_moved } = *request;
         let has_checkpoints = self.has_caller_asked || coordinator.commit_state.checkpoint().is_some();
         let drain = self.by_host.entry(host.to_owned()).or_insert_with(|| Drain {
@@ -114,6 +122,7 @@ impl Drains {
             checkpoint_after: None,
             is_partly_moved,
             until: now,
+            leased_until: now,
         });
         drain.is_partly_moved = is_partly_moved;
         let after = drain.checkpoint_after.unwrap_or(coordinator.commit_state.decided());
@@ -121,9 +130,17 @@ impl Drains {
         drain.stage(host, now, coordinator, takers).1
     }
 
+    pub fn note_lease(&mut self, now: Time, coordinator: &Coordinator, ranks: &[Rank], until: Time) {
+        for drain in self.by_host.values_mut() {
+            if drain.is_on(now, coordinator) && drain.members.iter().any(|it| ranks.contains(&it.rank)) {
+                drain.leased_until = until;
+            }
+        }
+    }
+
     /// The ranks of each host that is being drained, and its stage.
     pub fn hosts(&self, now: Time, coordinator: &Coordinator, takers: &Takers) -> Vec<(Vec<Rank>, Draining)> {
-        let asked = self.by_host.iter().filter(|(_, it)| now < it.until);
+        let asked = self.by_host.iter().filter(|(_, it)| it.is_on(now, coordinator));
         let stages = asked.map(|(host, it)| it.stage(host, now, coordinator, takers));
         stages.filter(|(_, stage)| !matches!(stage, Draining::NoRanks | Draining::NeedsItsVoters)).collect()
     }

@@ -7,13 +7,14 @@
 //! 2. the voters, until most miss that host too, and have recorded a lease that names its ranks and those holders.
 //!
 //! The spare then starts the ranks, which to the job is a restart. It renews its lease by the same poll until they have
-//! joined, and ends them if it can't. Leases are in memory only, since no answer depends on them: they keep a takeover
+//! joined, all in one epoch, and ends them if it can't. Leases are in memory only, since no answer depends on them: they keep a takeover
 //! from shutting out the last copy of a block.
 //!
 //! Invariant: no voter records a lease that has a rank or a holder among the ranks of another. Any two majorities share
 //! a voter, so an owner and its partner are never both given away, whoever leads.
 
 mod drains;
+mod restarted;
 mod takers;
 
 pub use drains::{DrainRequest, Draining};
@@ -138,6 +139,8 @@ struct Poll {
     unheld: BTreeMap<Rank, Vec<Rank>>,
     votes: BTreeSet<Rank>,
     repeat_at: Time,
+    /// How often the holders that have restarted have been asked.
+    posts: u32,
 }
 
 struct Grant {
@@ -185,18 +188,30 @@ fn misses(mail: &mut Mail, ranks: &[Rank], is_given_up: bool) -> bool {
         && ranks.iter().all(|it| is_suspect(it) || mail.channels.fails_to_answer(mail.now, *it, PING_WAIT))
 }
 
+/// The answer to [`Message::Ask`].
+fn holds(mut owners: Vec<Rank>, blocks: &[(BlockId, u32)], is_settled: impl Fn(BlockId) -> bool) -> Message {
+    owners.retain(|&owner| {
+        blocks.iter().all(|&(id, ranks)| owner.0 >= ranks || is_settled(BlockId { owner, ..id }))
+    });
+    Message::Holds(owners)
+}
+
 impl Poll {
-    fn send(&mut self, mail: &mut Mail, spare: u64, coordinator: &Coordinator) {
-        self.repeat_at = mail.now + REPEAT_GAP;
-        let mut send =
-            |to, message: Message| mail.offer(to, Topic::Vacancies, &(spare, self.number, message));
+    /// What each holder has yet to answer.
+    fn questions(&self, coordinator: &Coordinator) -> impl Iterator<Item = (Rank, Message)> {
         let mut asked = BTreeMap::<Rank, Vec<Rank>>::new();
         for (&owner, holders) in &self.unheld {
             holders.iter().for_each(|&holder| asked.entry(holder).or_default().push(owner));
         }
-        for (holder, owners) in asked {
-            send(holder, Message::Ask(owners, coordinator.commit_state.stored_rounds().collect()));
-        }
+        let ask = |owners| Message::Ask(owners, coordinator.commit_state.stored_rounds().collect());
+        asked.into_iter().map(move |(holder, owners)| (holder, ask(owners)))
+    }
+
+    fn send(&mut self, mail: &mut Mail, spare: u64, coordinator: &Coordinator) {
+        self.repeat_at = mail.now + REPEAT_GAP;
+        let mut send =
+            |to, message: Message| mail.offer(to, Topic::Vacancies, &(spare, self.number, message));
+        self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
         if self.unheld.is_empty() {
             for (voter, _) in
                 coordinator.epoch_config.epoch.voters.iter().filter(|it| !self.votes.contains(&it.0))
@@ -245,6 +260,18 @@ impl Vacancies {
 
     pub fn drained<'a>(&'a self, coordinator: &'a Coordinator) -> impl Iterator<Item = &'a MemberInfo> {
         self.drains.replaced(coordinator)
+    }
+
+    /// Whether the `next` roster has successors for only some ranks of a lease, and the present processes for others.
+    ///
+    /// Those may still answer. An epoch of both would count the host as two, which could then need a spare each.
+    pub fn splits_a_lease(&self, now: Time, present: &Roster, next: &Roster) -> bool {
+        let live = self.leases.values().filter(|(_, until)| now < *until);
+        live.map(|(lease, _)| &lease.vacancy).filter(|it| it.is_open(present)).any(|vacancy| {
+            let both = |rank: &Rank| [present, next].map(|it| &it.member_infos()[rank.index()]);
+            vacancy.ranks.iter().map(both).any(|[old, new]| old == new)
+                && vacancy.ranks.iter().map(both).any(|[old, new]| old.store != new.store)
+        })
     }
 
     pub fn expect_checkpoints(&mut self) {
@@ -340,6 +367,7 @@ impl Vacancies {
             unheld: roster.topology().ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
             votes: BTreeSet::new(),
             repeat_at: mail.now,
+            posts: 0,
         })
     }
 
@@ -420,13 +448,9 @@ impl Vacancies {
         let poll = self.polls.get_mut(&spare).filter(|poll| poll.number == number);
         match (message, coordinator, poll) {
             // A rank that has restarted on its disk answers too, though it can't join before the vacancy is filled.
-            (Message::Ask(mut owners, blocks), ..) => {
-                owners.retain(|&owner| {
-                    blocks.iter().all(|&(id, ranks)| owner.0 >= ranks || is_settled(BlockId { owner, ..id }))
-                });
-                mail.offer(from, Topic::Vacancies, &(spare, number, Message::Holds(owners)));
+            (Message::Ask(owners, blocks), ..) => {
+                mail.offer(from, Topic::Vacancies, &(spare, number, holds(owners, &blocks, is_settled)));
             }
-
             (Message::Holds(owners), Some(coordinator), Some(poll)) => {
                 let before = poll.unheld.len();
                 poll.unheld.retain(|owner, holders| !(owners.contains(owner) && holders.contains(&from)));
@@ -442,7 +466,9 @@ impl Vacancies {
                     && !ranks.iter().chain(&lease.holders).any(|rank| leased.contains(rank))
                     && (is_renewal || self.are_vacant(mail, coordinator, spare, ranks))
                 {
-                    self.leases.insert(spare, (lease, mail.now + lease_time(settings)));
+                    let until = mail.now + lease_time(settings);
+                    self.drains.note_lease(mail.now, coordinator, ranks, until);
+                    self.leases.insert(spare, (lease, until));
                     mail.offer(from, Topic::Vacancies, &(spare, number, Message::Recorded));
                 }
             }

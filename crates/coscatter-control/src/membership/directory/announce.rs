@@ -67,6 +67,18 @@ impl Directory {
         }
     }
 
+    /// Asks the seeds for all their claims.
+    pub fn ask_seeds(&mut self, now: Time) {
+        if now >= self.ask_at {
+            self.ask_at = now + ASK_GAP_PER_CLAIM * self.member_info().job_config.size;
+            self.post_to_seeds(&Announcement::Lacking(self.member_info().clone().into()));
+        }
+    }
+
+    pub fn post_poll(&mut self, to: &MemberInfo, message: Vec<u8>) {
+        self.post(to, &Announcement::Poll(self.member_info().clone().into(), message));
+    }
+
     pub(super) fn post_all_claims(&mut self, now: Time, to: &MemberInfo) {
         let claims = self.seats.values().flat_map(|seat| seat.claims(now)).collect();
         self.post(to, &self.greeting(now, claims));

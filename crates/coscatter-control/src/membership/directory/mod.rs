@@ -57,6 +57,8 @@ enum Announcement {
     /// The sender means another world. It gives its address if it has not joined either, or may give way. A running world
     /// answers that, as the sender may be its only seed.
     OtherWorld(Option<Box<MemberInfo>>),
+    /// A question or an answer of a takeover's poll, from a process that has no channel to the receiver.
+    Poll(Box<MemberInfo>, Vec<u8>),
 }
 
 /// How much a rank has to announce.
@@ -121,6 +123,8 @@ pub(crate) struct Directory {
     pub may_resize: bool,
     has_met_other_size: bool,
     pub vetting: Vetting,
+    /// The last post, if it was of a takeover's poll.
+    pub polled: Option<(Box<MemberInfo>, Vec<u8>)>,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -160,6 +164,7 @@ impl Directory {
             may_resize: false,
             has_met_other_size: false,
             vetting: Vetting::default(),
+            polled: None,
             out: VecDeque::new(),
         }
     }
@@ -334,6 +339,11 @@ impl Directory {
         self.enrolled.get(member_info.rank.index()) == Some(&member_info.incarnation)
     }
 
+    /// The process that is taken for `rank`, unless the last roster has it.
+    pub fn newcomer(&self, rank: Rank) -> Option<&MemberInfo> {
+        Some(self.seats.get(&rank)?.member_info()).filter(|it| !self.is_enrolled(it))
+    }
+
     /// Whether the last roster has this process under its present name.
     pub fn is_on_roster(&self) -> bool {
         self.is_enrolled(self.member_info())
@@ -394,6 +404,7 @@ impl Directory {
                 self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
             Announcement::Lacking(member_info) => self.post_all_claims(now, &member_info),
+            Announcement::Poll(from, message) => self.polled = Some((from, message)),
             Announcement::Waiting(ranks) if !joined => self.waiting_for = ranks,
             Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
