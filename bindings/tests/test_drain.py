@@ -33,12 +33,12 @@ class Cluster:
         self.storm = [tidewater, "--width=96", "--particles=20000", f"--steps={STEPS}"]
         # A loopback address that no other test has.
         self.seed = socket.inet_ntoa((0x7F40_0000 | os.getpid()).to_bytes(4, "big")), next(PORTS)
-        self.seeds, self.timeout = ["{}:{}".format(*self.seed)], "300s"
+        self.timeout = "300s"
         run("coscatter", "key", folder / "key")
 
     def spawn(self, name, *arguments):
         settings = dict(HOST=name, BUDGET="16MiB", RECORD="record", TIMEOUT=self.timeout, KEY_FILE="key")
-        settings["SEEDS"] = ",".join(self.seeds)
+        settings["SEEDS"] = "{}:{}".format(*self.seed)
         environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
         with open(self.folder / f"{name}.log", "w") as log:
             pipes = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=self.folder)
@@ -61,11 +61,11 @@ class Cluster:
         options += ("--grace=1h",)
         self.spawn(name, "run", "-n2", f"--nodes={self.hosts}", f"--store={name}", *options, "--", *program)
 
-    def start(self, *options, hosts=6, every=1000):
+    def start(self, *options, hosts=6, every=1000, absorbers=()):
         """Returns with the job paused after some steps."""
         self.hosts, self.every = hosts, f"--checkpoint-every={every}"
         for host in range(hosts):
-            self.add(f"--node={host}", *options)
+            self.add(f"--node={host}", *options, *["--absorb"] * (host in absorbers))
             wait(self.has_seed, "the seed listens")
         self.pause_at("m0", "step ")
 
@@ -177,14 +177,36 @@ def test_one_more_spare_does_if_the_first_ends_when_only_one_of_its_ranks_has_st
 
 def test_a_spare_takes_over_the_host_of_rank_0_though_the_holders_of_its_blocks_restart(cluster):
     cluster.start("--max-restarts=1", every=4)
+    cluster.add("--spare")
+    cluster.hear("m6", "has met the job")
+    for holder in (4, 5):
+        cluster.signal(holder, signal.SIGSTOP)
     cluster.commands["m0"].terminate()
     cluster.code("m0")
     shutil.rmtree(cluster.folder / "m0")
     for holder in (4, 5):
         cluster.signal(holder, signal.SIGKILL)
     cluster.go_on()
-    cluster.add("--spare")
     assert cluster.finish("m0") <= 4 and cluster.taken() == {"m6": [0, 1]}
+
+
+def test_survivors_that_may_resize_refuse_most_voters_on_empty_stores_and_those_voters_go_on_alone(cluster):
+    cluster.start("--resize", hosts=5, every=4)
+    for name in (away := ["m0", "m2", "m4"]):
+        cluster.commands[name].terminate()
+        cluster.code(name)
+    cluster.go_on()
+    for host in (0, 2, 4):
+        cluster.add(f"--node={host}")
+    for name in (refused := ["m1", "m3", "m5", "m6", "m7"]):
+        assert cluster.code(name) == 1 and "2 of the job's 5 voters" in cluster.said(name)
+    cluster.hosts = 3
+    for host, name in enumerate(away):
+        (cluster.folder / name).rename(cluster.folder / f"m{cluster.machines}")
+        cluster.add(f"--node={host}", "--resize")
+    assert {name for name in cluster.commands if cluster.code(name) != 0} == {*away, *refused}
+    assert "back at the checkpoint" in cluster.said("m8")
+    assert digests(cluster.said("m8")) == digests(run(*cluster.storm))
 
 
 def test_a_drained_host_is_absorbed_by_two_others(cluster):
@@ -211,6 +233,20 @@ def test_a_drain_of_an_unknown_host_or_of_half_of_the_voters_is_refused(cluster)
         cluster.hear(name, words)
     cluster.go_on()
     assert cluster.finish("unknown", "half") == 0
+
+
+def test_a_host_is_absorbed_that_is_lost_while_all_others_are_starting_the_ranks_of_another(cluster):
+    cluster.start(hosts=6, every=4, absorbers=(0, 1))
+    (hold := cluster.folder / "hold-m0-10").touch()
+    (cluster.folder / "hold-m1-10").symlink_to(hold)
+    cluster.destroy("m5", [10, 11])
+    cluster.go_on()
+    cluster.hear("m0", "taking over")
+    cluster.hear("m1", "taking over")
+    cluster.destroy("m4", [8, 9])
+    hold.unlink()
+    assert cluster.finish("m4", "m5") <= 4
+    assert sorted(itertools.chain(*cluster.taken().values())) == [8, 9, 10, 11]
 
 
 def test_lost_hosts_are_absorbed_by_those_with_the_fewest_ranks(cluster):

@@ -7,10 +7,16 @@ use coscatter::observe::Superseded;
 pub struct Absorber<'a> {
     /// Until the job has refused it for good.
     standby: Option<Standby<'a>>,
-    /// The ranks of each grant, with a list of their own, which shows when they have joined.
-    absorbed: Vec<(Vec<u32>, Superseded)>,
-    /// Those of the last have yet to join.
-    is_leasing: bool,
+    shares: Vec<Share<'a>>,
+}
+
+/// The ranks of one grant.
+struct Share<'a> {
+    ranks: Vec<u32>,
+    /// It shows when they have joined.
+    list: Superseded,
+    /// Renews their lease until then.
+    standby: Option<Standby<'a>>,
 }
 
 pub enum Change {
@@ -21,25 +27,30 @@ pub enum Change {
 
 impl<'a> Absorber<'a> {
     pub fn new(standby: Standby<'a>) -> Absorber<'a> {
-        Absorber { standby: Some(standby), absorbed: Vec::new(), is_leasing: false }
+        Absorber { standby: Some(standby), shares: Vec::new() }
     }
 
     pub fn list_of(&self, rank: u32) -> Option<&Superseded> {
-        self.absorbed.iter().rfind(|(ranks, _)| ranks.contains(&rank)).map(|(_, list)| list)
+        self.shares.iter().rfind(|share| share.ranks.contains(&rank)).map(|share| &share.list)
     }
 
-    /// A launcher that is ending only keeps the lease that it has.
+    /// A launcher that is ending only keeps the leases that it has.
     pub fn poll(&mut self, output: &Output, takes_more: bool) -> Option<Change> {
-        let standby = self.standby.as_mut()?;
-        if self.is_leasing {
-            let (holds, has_joined) = (standby.renew(), self.absorbed.last()?.1.has_joined());
-            self.is_leasing = holds && !has_joined;
-            return self.absorbed.pop_if(|_| !holds && !has_joined).map(|(ranks, _)| Change::Kill(ranks));
+        for (at, share) in self.shares.iter_mut().enumerate() {
+            let has_lapsed = share.standby.as_mut().is_some_and(|standby| !standby.renew());
+            if share.standby.take_if(|_| share.list.has_joined()).is_none() && has_lapsed {
+                return Some(Change::Kill(self.shares.remove(at).ranks));
+            }
         }
+        let standby = self.standby.as_mut()?;
         let mut take = || {
             let Some(ranks) = standby.look()? else { return anyhow::Ok(None) };
-            self.absorbed.push((ranks.clone(), Superseded::new(standby.voters())?));
-            self.is_leasing = true;
+            let (list, next) = (Superseded::new(standby.voters())?, standby.another()?);
+            self.shares.push(Share {
+                ranks: ranks.clone(),
+                list,
+                standby: Some(std::mem::replace(standby, next)),
+            });
             Ok(Some(Change::Start(ranks)))
         };
         takes_more.then(&mut take)?.unwrap_or_else(|error| {

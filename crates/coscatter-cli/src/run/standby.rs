@@ -45,6 +45,12 @@ impl<'a> Standby<'a> {
         Ok(Standby { spare, config, room: args.ranks, output, said: String::new(), lease: None })
     }
 
+    /// A further offer of the same machine.
+    pub fn another(&self) -> Result<Standby<'a>> {
+        let (spare, config) = (Spare::new(&self.config, self.room)?.like(&self.spare), self.config.clone());
+        Ok(Standby { spare, config, said: String::new(), lease: None, ..*self })
+    }
+
     pub fn voters(&self) -> &[SocketAddr] {
         self.spare.voters()
     }
@@ -86,12 +92,9 @@ impl<'a> Standby<'a> {
 
     /// For a launcher that has ranks already: gives those that it has just been granted. It never waits.
     pub fn look(&mut self) -> Result<Option<Vec<u32>>> {
-        self.spare.set_taken(None);
         // A world of another size may have the seeds for a while.
         while let Ok(Some((verdict, sent))) = self.spare.poll() {
-            // A reply that was under way when the last ranks joined grants them again.
-            let is_stale = matches!(&verdict, Verdict::Granted(its, _) if self.lease.as_ref().is_some_and(|it| it.0 == *its && sent < it.1));
-            if !is_stale && let Some(ranks) = self.hear(verdict, sent)? {
+            if let Some(ranks) = self.hear(verdict, sent)? {
                 return Ok(Some(ranks));
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! An *absorber* has ranks of its own, which more would slow down. So it waits a moment, in which a spare can come first
 //! and the other absorbers can be heard. Then those with the fewest ranks take equal shares.
+//! No share can join until all are taken. So a machine that has one offers again, in case the others lack the room.
 
 use super::{MAX_SPARES, Offer, Purpose, Verdict};
 use coscatter_base::{Rank, Time, Topology};
@@ -69,11 +70,17 @@ impl Takers {
         if turn_at.is_none_or(|at| now < at) {
             return Ok(0);
         }
-        let idle = self.0.iter().filter(|(name, it)| it.taken.is_none() && !busy.contains(name));
-        let mut idle = Vec::from_iter(idle.filter_map(|(&name, it)| {
-            let own = it.own.filter(|own| !gone.contains(own))?;
-            Some((topology.members(topology.host(own)).len(), name, it.room))
-        }));
+        let (idle, starting): (Vec<_>, Vec<_>) =
+            self.0.iter().partition(|(name, it)| it.taken.is_none() && !busy.contains(name));
+        let starting = BTreeSet::from_iter(starting.iter().filter_map(|(_, it)| it.own));
+        let but_for = |left_out: &BTreeSet<Rank>| {
+            Vec::from_iter(idle.iter().filter_map(|&(&name, it)| {
+                let own = it.own.filter(|own| !gone.contains(own) && !left_out.contains(own))?;
+                Some((topology.members(topology.host(own)).len(), name, it.room))
+            }))
+        };
+        let has_room = |them: &Vec<(_, _, usize)>| them.iter().map(|it| it.2).sum::<usize>() >= vacant;
+        let mut idle = Some(but_for(&starting)).filter(has_room).unwrap_or_else(|| but_for(&BTreeSet::new()));
         idle.sort_unstable();
         let Some(place) = idle.iter().position(|it| it.1 == offer.spare) else { return Ok(0) };
         let (room, all_room) = (offer.room as usize, idle.iter().map(|it| it.2).sum::<usize>());

@@ -75,6 +75,13 @@ impl Spare {
         self
     }
 
+    /// Takes over what `other` is for and knows of the job, whose seeds may have died.
+    #[must_use]
+    pub fn like(self, other: &Spare) -> Spare {
+        Spare { epoch: other.epoch, voters: other.voters.clone(), ..self }
+            .with_purpose(other.offer.purpose.clone())
+    }
+
     /// Says what it has taken, and so whose lease its offers renew.
     pub fn set_taken(&mut self, taken: Option<Vacancy>) {
         self.offer.taken = taken;
