@@ -29,6 +29,9 @@ pub enum FaultMix {
     DiskFailure,
     /// Whole hosts go down or are cut off, and spares take them over: no block may be lost. No seed chooses this itself.
     Spares,
+    /// The same, but hosts are drained too, the others may absorb them, ranks start apart, and holders restart.
+    /// No seed chooses this itself.
+    Drains,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
     Hostile,
 }
@@ -37,6 +40,10 @@ impl FaultMix {
     /// Whether the promised times are held against the job.
     pub(crate) fn is_timed(self) -> bool {
         matches!(self, FaultMix::Single | FaultMix::CrashInRecovery)
+    }
+
+    pub(crate) fn has_takeovers(self) -> bool {
+        matches!(self, FaultMix::Spares | FaultMix::Drains)
     }
 }
 
@@ -181,7 +188,7 @@ impl Scenario {
                 (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
             }
             None if options.beyond_budget => even_places(rng.usize(2..=4), rng.usize(1..=3)),
-            None if fault_mix == Spares => {
+            None if fault_mix.has_takeovers() => {
                 let each = rng.usize(1..=3);
                 even_places(each * rng.pick(&[3, 4, 5, 6, 6, 7, 11]), each)
             }
@@ -192,7 +199,7 @@ impl Scenario {
             options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
         let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
         let mut job_config = job_config(rng, size as u32, heavy);
-        if options.checkpoints || fault_mix == Spares {
+        if options.checkpoints || fault_mix.has_takeovers() {
             job_config.durability = Durability::Stored;
         }
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
@@ -241,6 +248,11 @@ impl Scenario {
             return scenario.beyond_the_least_budget(rng);
         }
         if options.many_buckets { scenario.with_many_buckets(rng) } else { scenario }
+    }
+
+    /// A drain names its host. Otherwise all are pretend hosts of one name.
+    pub fn host_name(&self, machine: usize) -> String {
+        if self.fault_mix == FaultMix::Drains { format!("host-{machine}") } else { "host".into() }
     }
 
     /// Only sizes are chosen here. What the exchange does about them is its own affair.
@@ -358,7 +370,7 @@ fn habits(rng: &mut Rng, fault_mix: FaultMix, pace: Duration, keep: u32) -> Habi
         blunder: free && rng.one_in(3),
         dawdle: free && rng.one_in(5),
         give_up: free && rng.one_in(3),
-        close_at: (free && fault_mix != FaultMix::Spares && rng.one_in(8)).then(|| rng.u64(1..8)),
+        close_at: (free && !fault_mix.has_takeovers() && rng.one_in(8)).then(|| rng.u64(1..8)),
         ..Habits::default()
     }
 }

@@ -187,7 +187,7 @@ impl Job {
             rank,
             incarnation: Incarnation(wall_clock.as_nanos() as u64),
             address: self.net.bind(rank, machine, scenario.seed.is_multiple_of(2)),
-            host: HostName { name: "host".into(), machine: machine as u64, domain: None },
+            host: HostName { name: scenario.host_name(machine), machine: machine as u64, domain: None },
             networks: Vec::new(),
             store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
             job_config,

@@ -3,6 +3,7 @@
 mod bounds;
 mod callers;
 mod crash_in_recovery;
+mod drain;
 mod faults;
 mod partition;
 mod spares;
@@ -182,7 +183,7 @@ impl Nemesis {
                 self.shake(job, cued_by)
             }
             Step::Strike(_) if job.scenario.fault_mix == FaultMix::Partition => self.partition(job),
-            Step::Strike(_) if job.scenario.fault_mix == FaultMix::Spares => self.lose_hosts(job),
+            Step::Strike(_) if job.scenario.fault_mix.has_takeovers() => self.lose_hosts(job),
             Step::Offer => self.offer_spares(job)?,
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {

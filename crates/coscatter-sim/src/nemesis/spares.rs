@@ -1,15 +1,18 @@
-//! Hosts go down or are cut off, and spare machines offer themselves as `coscatter run --spare` does.
+//! Hosts go down or are cut off, and spare machines offer themselves as `coscatter run --spare` does, or the
+//! other hosts as with `--absorb`.
 //!
 //! The judge is told of no lost disk, so it excuses no lost block. Where a takeover is promised, the host never comes back.
 
+use super::drain::Drain;
 use super::{Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
 use crate::disk::Disk;
 use crate::job::Job;
 use crate::net::{Cut, Machine};
+use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Host, Rank, Round, Time, Topology};
-use coscatter_control::{Offer, Verdict};
+use coscatter_control::{Offer, Purpose, Verdict};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,6 +24,30 @@ struct Spare {
     /// The processes that it has started, and the end of their lease.
     started: Vec<Pid>,
     until: Time,
+    /// The ranks that it has yet to start, and when.
+    late: Vec<(Rank, Time)>,
+    has_ended: bool,
+}
+
+impl Spare {
+    fn new(machine: usize, name: u64, room: usize, purpose: Purpose) -> Spare {
+        let offer = Offer { spare: name, room: room as u32, taken: None, purpose };
+        Spare { machine, offer, started: Vec::new(), until: Time::ZERO, late: Vec::new(), has_ended: false }
+    }
+
+    fn start_due(&mut self, job: &mut Job, voters: &[SocketAddr]) -> Result<()> {
+        let now = job.agenda.now;
+        for (rank, _) in self.late.extract_if(.., |(_, at)| *at <= now) {
+            let disk = Disk::empty(&mut job.agenda.rng);
+            self.started.push(start(job, (rank, self.machine), disk, voters));
+            let unheld = unheld(job);
+            ensure!(
+                unheld.is_none(),
+                "promise 28: the takeover of rank {rank} leaves no holder of {unheld:?}"
+            );
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +73,12 @@ pub(super) struct Episode {
     voters: (u64, Vec<SocketAddr>),
     outages: Vec<Outage>,
     cut: Option<Cut>,
+    drain: Option<Drain>,
+    /// The first spare ends when it has started only one of its ranks.
+    loses_a_spare: bool,
+    /// A holder of a lost host's blocks that is to restart, and when.
+    restart: Option<(Pid, Time)>,
+    hosts: usize,
     /// A commit after this round ends it, once no fault is left to undo.
     after: Round,
     deadline: Time,
@@ -59,28 +92,24 @@ impl Nemesis {
             return self.plan(job, ms(500), Step::Aim);
         };
         let (topology, timeout, now) = (roster.topology(), job.scenario.timeout, job.agenda.now);
-        let spare = |_| {
-            job.net.machines.push(Machine::default());
-            let (machine, room) = (job.net.machines.len() - 1, topology.members(Host(0)).len() as u32);
-            Spare {
-                machine,
-                offer: Offer {
-                    spare: machine as u64,
-                    room,
-                    taken: None,
-                    purpose: coscatter_control::Purpose::Spare,
-                },
-                started: Vec::new(),
-                until: now,
-            }
-        };
-        let spares = Vec::from_iter((0..4).map(spare));
-        let (hosts, is_cut) = (choose_hosts(job, topology), job.agenda.rng.one_in(4));
+        let is_varied = job.scenario.fault_mix == FaultMix::Drains;
+        let [drains, absorbs] = [(); 2].map(|()| is_varied && job.agenda.rng.bool());
+        let (mut hosts, is_cut) =
+            (choose_hosts(job, topology), !drains && !absorbs && job.agenda.rng.one_in(4));
+        let first = topology.members(hosts[0])[0];
+        hosts.retain(|_| !drains);
+        // The seeds' hosts may have gone, so some voter must stay for the others to find.
+        while is_varied && topology.voters().iter().all(|&it| hosts.contains(&topology.host(it))) {
+            hosts.pop();
+        }
+        let spares = takers(job, topology, &hosts, absorbs);
         let is_lost = |rank: Rank| hosts.contains(&topology.host(rank));
         let has_copies = !topology.ranks().any(|it| is_lost(it) && topology.partner(it).is_none_or(is_lost));
-        let has_log =
-            2 * topology.voters().into_iter().filter(|&it| is_lost(it)).count() < topology.voters().len();
-        let is_for_good = has_copies && has_log && !is_cut && job.agenda.rng.bool();
+        let has_log_without = |holder: Option<Rank>| {
+            let voters = topology.voters();
+            2 * voters.iter().filter(|&&it| is_lost(it) || Some(it) == holder).count() < voters.len()
+        };
+        let is_for_good = has_copies && has_log_without(None) && !is_cut && job.agenda.rng.bool();
         let mut outages = Vec::new();
         let heals = now + job.agenda.rng.up_to(4 * timeout + ms(10_000));
         for (at, &host) in hosts.iter().enumerate() {
@@ -99,7 +128,7 @@ impl Nemesis {
             });
         }
         let near = outages.iter().map(|it| job.net.ends[it.pids[0]].machine);
-        let near = Vec::from_iter(near.chain(spares[..2].iter().map(|it| it.machine)));
+        let near = Vec::from_iter(near.chain(spares.iter().take(2).map(|it| it.machine)));
         let far = (0..job.net.machines.len()).filter(|it| !near.contains(it)).collect();
         let cut =
             is_cut.then(|| Cut { sides: [near, far], one_way: false, refuses: job.agenda.rng.one_in(4) });
@@ -107,7 +136,33 @@ impl Nemesis {
         job.say(1, || format!("nemesis: {outages:?} {cut:?}"));
         let voters = topology.voters().iter().map(|it| roster.member_infos()[it.index()].address).collect();
         let deadline = now + 12 * timeout + ms(60_000) + 3 * job.scenario.slowest_round();
-        self.episode = Some(Episode { spares, voters: (0, voters), outages, cut, after: Round(0), deadline });
+        let holder = topology.partner(first).filter(|_| is_varied && is_for_good && hosts.len() == 1);
+        // A host with no other rank might be taken over itself.
+        let holder =
+            holder.filter(|&it| has_log_without(holder) && topology.members(topology.host(it)).len() > 1);
+        let restart = holder.map(|it| (job.newest(it), now + job.agenda.rng.up_to(timeout + ms(1000))));
+        let [ends_early, loses_a_spare] = [(); 2].map(|()| drains && !absorbs && job.agenda.rng.one_in(3));
+        let machine = job.net.ends[job.newest(first)].machine;
+        let drain = drains.then(|| Drain::new(job, machine, ends_early && !loses_a_spare));
+        job.say(1, || {
+            format!(
+                "nemesis: a drain of {:?}, a restart of {restart:?}",
+                drains.then_some((machine, ends_early, loses_a_spare))
+            )
+        });
+        let (voters, hosts, after) = ((0, voters), topology.hosts(), Round(0));
+        self.episode = Some(Episode {
+            spares,
+            voters,
+            outages,
+            cut,
+            drain,
+            loses_a_spare,
+            restart,
+            hosts,
+            after,
+            deadline,
+        });
         (self.left, self.struck) = (self.left - 1, self.struck + 1);
         self.plan(job, Duration::ZERO, Step::Offer);
     }
@@ -118,10 +173,15 @@ impl Nemesis {
         for at in 0..episode.spares.len() {
             is_disturbed |= episode.run_spare(job, at)?;
         }
+        if let Some(drain) = &mut episode.drain {
+            is_disturbed |= drain.run(job, &episode.voters.1, !episode.loses_a_spare)?;
+        }
         if is_disturbed {
             episode.after = job.judge.witnesses.iter().map(|it| it.decided).max().unwrap_or_default().next();
         }
         if job.judge.witnesses.iter().all(|it| it.is_alive && it.committed > episode.after) {
+            let hosts = job.processes[job.newest(Rank(0))].roster.as_ref().map(|it| it.topology().hosts());
+            ensure!(episode.drain.is_none() || hosts <= Some(episode.hosts), "a drain has split its host");
             // No seed may be left to tell them.
             job.superseded().into_iter().for_each(|pid| job.kill(pid));
             self.plan(job, Duration::ZERO, Step::Aim);
@@ -131,6 +191,26 @@ impl Nemesis {
         self.plan(job, OFFER_GAP, Step::Offer);
         Ok(())
     }
+}
+
+/// Four new machines, or the hosts that are not `lost`.
+fn takers(job: &mut Job, topology: &Topology, lost: &[Host], absorbs: bool) -> Vec<Spare> {
+    let room = topology.ranks().map(|it| topology.members(topology.host(it)).len()).max().unwrap_or(0);
+    if absorbs {
+        let firsts =
+            topology.ranks().filter(|&it| topology.local_rank(it) == 0 && !lost.contains(&topology.host(it)));
+        let absorber = |rank| {
+            let machine = job.net.ends[job.newest(rank)].machine;
+            Spare::new(machine, job.agenda.rng.u64(..), room * lost.len().max(1), Purpose::Absorb(rank))
+        };
+        return firsts.map(absorber).collect();
+    }
+    let spare = |_| {
+        job.net.machines.push(Machine::default());
+        let machine = job.net.machines.len() - 1;
+        Spare::new(machine, machine as u64, room, Purpose::Spare)
+    };
+    (0..4).map(spare).collect()
 }
 
 /// One host or a few: often rank 0's, and often an owner with its partner.
@@ -174,16 +254,25 @@ impl Episode {
                 }
             }
         }
+        is_disturbed |= self.restart.is_some();
+        if let Some((pid, _)) = self.restart.take_if(|(_, at)| *at <= now) {
+            job.kill(pid);
+            let (end, disk) = (&job.net.ends[pid], std::mem::take(&mut job.processes[pid].disk));
+            start(job, (end.rank, end.machine), disk, &self.voters.1);
+        }
         is_disturbed || now <= job.net.settled_at
     }
 
     /// True while the spare has ranks that have not joined.
     fn run_spare(&mut self, job: &mut Job, at: usize) -> Result<bool> {
+        let is_doomed = self.loses_a_spare && self.spares.iter().all(|it| !it.has_ended);
         let (spare, now) = (&mut self.spares[at], job.agenda.now);
-        if spare.started.iter().any(|&pid| job.processes[pid].roster.is_some()) {
+        spare.start_due(job, &self.voters.1)?;
+        if spare.has_ended || spare.started.iter().any(|&pid| job.processes[pid].roster.is_some()) {
             return Ok(false);
         }
         if spare.offer.taken.take_if(|_| now >= spare.until).is_some() {
+            (spare.late, spare.has_ended) = (Vec::new(), is_doomed);
             spare.started.drain(..).for_each(|pid| job.kill(pid));
             return Ok(true);
         }
@@ -194,21 +283,27 @@ impl Episode {
             }
             let Verdict::Granted(vacancy, left) = reply.verdict else { continue };
             if spare.offer.taken.is_none() {
-                for &rank in &vacancy.ranks {
-                    let disk = Disk::empty(&mut job.agenda.rng);
-                    spare.started.push(start(job, (rank, spare.machine), disk, &self.voters.1));
+                let is_varied = job.scenario.fault_mix == FaultMix::Drains;
+                let mut soon = || if is_varied { now + job.agenda.rng.any_scale(ms(8000)) } else { now };
+                spare.late = vacancy.ranks.iter().map(|&rank| (rank, soon())).collect();
+                if is_doomed {
+                    (spare.late, spare.until) = (vec![(vacancy.ranks[0], now)], soon());
                 }
-                let unheld = unheld(job);
-                ensure!(
-                    unheld.is_none(),
-                    "promise 28: the takeover of {vacancy:?} leaves no holder of {unheld:?}"
-                );
+                let open = job.judge.witnesses.iter().map(|it| it.decided.next()).max();
+                self.drain.iter_mut().for_each(|drain| drain.granted_in = drain.granted_in.or(open));
+                spare.start_due(job, &self.voters.1)?;
             }
-            if *spare.offer.taken.get_or_insert(vacancy.clone()) == vacancy {
+            if *spare.offer.taken.get_or_insert(vacancy.clone()) == vacancy && !is_doomed {
                 spare.until = now + left;
             }
         }
-        Ok(spare.offer.taken.is_some())
+        let (Offer { room, purpose, taken, .. }, machine) = (spare.offer.clone(), spare.machine);
+        if purpose != Purpose::Spare
+            && self.spares.iter().all(|it| it.machine != machine || it.offer.taken.is_some())
+        {
+            self.spares.push(Spare::new(machine, job.agenda.rng.u64(..), room as usize, purpose));
+        }
+        Ok(taken.is_some())
     }
 }
 
