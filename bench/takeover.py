@@ -42,18 +42,20 @@ def plug(machine: int, where: str) -> None:
 
 
 class Job:
-    """Its only seed is on host 0."""
+    """Its only seed is on host 0. Its ranks run `program`, or else the benchmark."""
 
-    def __init__(self, args: argparse.Namespace) -> None:
+    def __init__(self, args: argparse.Namespace, program: str = "") -> None:
         self.folder, machines = Path(os.environ["TESTBED_STORES"]) / "job", len(os.listdir("/run/netns"))
         self.folder.mkdir(parents=True)
         self.launchers, environment = [], os.environ | {"COSCATTER_KEY": secrets.token_hex(16)}
-        bench = f"bench storm --writes {args.writes} --steps {args.steps} --patience 10m"
+        if not program:
+            program = f"{args.program} bench storm --writes {args.writes} --steps {args.steps} --patience 10m"
+            program += f" --record {self.folder}/record"
         for machine in range(machines):
             place = f"--node {machine}" if machine < machines - SPARES else "--spare"
             line = f"exec {args.program} run -n {args.each} --nodes {machines - SPARES} {place}"
-            line += f" --seeds {address(0)}:7400 --store {self.folder}/{machine} -- {args.program} {bench}"
-            line += f" --record {self.folder}/record >/dev/null 2>>{self.folder}/log"
+            line += f" --seeds {address(0)}:7400 --store {self.folder}/{machine} -- {program}"
+            line += f" >>{self.folder}/out 2>>{self.folder}/log"
             self.launchers.append(subprocess.Popen([TESTBED, "on", address(machine), line], env=environment))
 
     def text(self, name: str) -> str:

@@ -7,6 +7,12 @@ use std::time::Instant;
 
 const RUNS: u64 = 4;
 
+fn peak_resident_mib() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").expect("this is Linux");
+    let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+    kib.and_then(|it| it.parse::<f64>().ok()).expect("it has a peak") / 1024.0
+}
+
 fn main() -> coscatter::Result<()> {
     let numbers = Vec::from_iter(std::env::args().filter_map(|argument| argument.parse::<f64>().ok()));
     let (bytes, link_mbit) = (numbers.first().unwrap_or(&100.0) * 1e6, numbers.get(1));
@@ -19,12 +25,15 @@ fn main() -> coscatter::Result<()> {
         (at as u64 ^ (rank as u64) << 40 ^ run << 60).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     };
     let mut items = vec![0_u64; bytes as usize / 8];
+    let mut before = None;
     for run in 0..RUNS {
         items.iter_mut().enumerate().for_each(|(at, item)| *item = value(run, rank, at));
         slowest(Instant::now())?;
-        let began = Instant::now();
+        let (before, began) = (*before.get_or_insert_with(peak_resident_mib), Instant::now());
         world.checkpoint(run, &[], &items)?;
-        let (saving, other, began) = (slowest(began)?[0], (rank + size / 2) % size, Instant::now());
+        let (saving, more_mib) =
+            (slowest(began)?[0], world.allreduce(Max, &[peak_resident_mib() - before])?[0]);
+        let (other, began) = ((rank + size / 2) % size, Instant::now());
         let saved = world.last_checkpoint()?.expect("one has just committed");
         world.restore_into(&saved, saved.items_of(other), &mut items)?;
         let restoring = slowest(began)?[0];
@@ -34,7 +43,7 @@ fn main() -> coscatter::Result<()> {
                 Some(floor) => format!("{seconds:.3} s ({:.2} of the link's time)", seconds / floor),
                 None => format!("{seconds:.3} s ({:.0} MB/s a rank)", bytes / seconds / 1e6),
             });
-            println!("checkpoint {saving}, restore {restoring}");
+            println!("checkpoint {saving}, restore {restoring}, {more_mib:.0} MiB more memory");
         }
     }
     world.close()
