@@ -314,7 +314,7 @@ fn flawed() -> Vec<Case> {
 
 /// With a strict majority of the last voters' stores, all of them written, and joint majorities meanwhile, rival resizes never both go on and lose no commit.
 fn resized() -> Vec<Case> {
-    use resize::Flaw::{HalfSuffices, NoJointMajority, UnwrittenAnnex, WitnessSuffices};
+    use resize::Flaw::{FalseLoss, HalfSuffices, NoJointMajority, UnwrittenAnnex, WitnessSuffices};
     let run = |ranks, stores, sizes, starts, votes| resize::Bounds {
         ranks,
         stores,
@@ -329,6 +329,11 @@ fn resized() -> Vec<Case> {
     let sound = [
         (Size::Small, run(3, 3, &[1, 2, 3], 2, 2), shrinks),
         (Size::Small, run(2, 4, &[1, 2, 3], 2, 2), grows),
+        (
+            Size::Small,
+            resize::Bounds { flaw: Some(FalseLoss { has_survivors: false }), ..run(3, 5, &[2, 3], 2, 2) },
+            &[Path::Shrunk],
+        ),
         (Size::Large, run(4, 4, &[2], 2, 3), shrinks),
         (Size::Large, run(3, 3, &[1], 3, 2), shrinks),
         (Size::Large, run(2, 3, &[1, 2, 3], 3, 2), grows),
@@ -339,6 +344,8 @@ fn resized() -> Vec<Case> {
         (WitnessSuffices, run(3, 3, &[1], 2, 2)),
         (UnwrittenAnnex, run(3, 3, &[1], 2, 2)),
         (NoJointMajority, run(1, 2, &[1], 3, 2)),
+        // The limit that no rule can lift: journal/two-halves.md.
+        (FalseLoss { has_survivors: true }, run(3, 5, &[2, 3], 2, 2)),
     ];
     let flawed = flawed.map(|(flaw, bounds)| {
         case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))

@@ -32,6 +32,9 @@ pub(crate) enum Flaw {
     UnwrittenAnnex,
     /// An epoch that some stores have saved, and that may never have begun, needs only its own voters.
     NoJointMajority,
+    /// The user's: the stores that a plain start lacks are only cut off, so no two starts share a store.
+    /// It may have old processes, or only new ones.
+    FalseLoss { has_survivors: bool },
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,12 @@ pub(crate) struct Bounds {
     pub starts: usize,
     pub votes: u8,
     pub flaw: Option<Flaw>,
+}
+
+impl Bounds {
+    fn has_false_loss(&self) -> bool {
+        matches!(self.flaw, Some(Flaw::FalseLoss { .. }))
+    }
 }
 
 impl fmt::Display for Bounds {
@@ -223,7 +232,11 @@ impl Job {
             && annexed == 0
             && matches!(bounds.flaw, Some(Flaw::HalfSuffices | Flaw::WitnessSuffices));
         let places = if is_lax { self.epochs[usize::from(self.last_epoch(ranks)?)].ranks } else { ranks };
-        let may_witness = !(is_lax && bounds.flaw == Some(Flaw::HalfSuffices));
+        let may_witness = match bounds.flaw {
+            Some(Flaw::HalfSuffices) => !is_lax,
+            Some(Flaw::FalseLoss { has_survivors }) => has_survivors || may_resize,
+            _ => true,
+        };
         let (mut all, size) = (RecoveryState::default().resizing(may_resize && !is_lax), places.count_ones());
         for (rank, store) in (0..).map(Rank).zip(members(places).chain(members(annexed))) {
             if ranks >> store & 1 == 1 {
@@ -246,7 +259,9 @@ impl Job {
 
     fn steps(&self, bounds: &Bounds) -> Vec<Step> {
         let mut steps = Vec::new();
-        let usable = self.among((1 << bounds.stores) - 1, |store| store.promised != u8::MAX);
+        let usable = self.among((1 << bounds.stores) - 1, |store| {
+            store.promised != u8::MAX && !(bounds.has_false_loss() && store.holder > Some(0))
+        });
         let subsets = |of: Stores| (0..=of).filter(move |it| it & !of == 0);
         let sizes = if usize::from(self.starts) < bounds.starts { bounds.sizes } else { &[] };
         for ranks in subsets(usable).filter(|it| sizes.contains(&it.count_ones())) {
@@ -305,7 +320,7 @@ impl Job {
     fn start(&mut self, bounds: &Bounds, [ranks, annexed]: [Stores; 2], may_resize: bool) -> Option<()> {
         let held = ranks | annexed;
         let last = self.epochs[usize::from(self.last_epoch(held)?)];
-        let lost = if may_resize || annexed != 0 { 0 } else { last.ranks & !held };
+        let lost = if may_resize || annexed != 0 || bounds.has_false_loss() { 0 } else { last.ranks & !held };
         if self.among(lost, |store| store.promised > last.number) != 0 {
             return None;
         }
