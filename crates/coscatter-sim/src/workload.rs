@@ -158,9 +158,25 @@ impl Shape {
         Shape { counts, ..self.clone() }
     }
 
-    /// Whether its terms lie so far apart that the bound may have no room for all of a block's sums at once.
-    pub fn has_wide_sums(&self) -> bool {
-        self.spec.op == Op::Sum && self.spec.ty.is_float() && self.binades > 31
+    /// Whether the digits of the exact sums alone may exceed a merger's least room. It may have the longest, of up to two blocks.
+    pub fn has_sums_beyond_the_bound<'a>(&self, batches: impl Iterator<Item = &'a Batch>) -> bool {
+        const WORD_BYTES: u64 = 9;
+        const LEAST_BYTES_A_VALUE: u64 = 25;
+        if self.spec.op != Op::Sum || !self.spec.ty.is_float() || self.binades < 200 {
+            return false;
+        }
+        let (digits, top) = if self.spec.ty == Type::F32 { (23, 255) } else { (52, 2047) };
+        let (width, mut terms) = (u64::from(self.spec.components), Vec::new());
+        for batch in batches {
+            let values = batch.cells.iter().flat_map(|cell| cell * width..(cell + 1) * width);
+            terms.extend(values.zip(batch.bits.iter().map(|bits| bits >> digits & top)));
+        }
+        terms.sort_unstable();
+        let words = |all: &[(u64, u64)]| (all.len() as u64).min((all[all.len() - 1].1 - all[0].1) / 53 + 2);
+        let mut sums = Vec::from_iter(terms.chunk_by(|a, b| a.0 == b.0).map(words));
+        sums.sort_unstable();
+        let block = self.layout.largest_block() * width;
+        WORD_BYTES * sums.iter().rev().take(2 * block as usize).sum::<u64>() / LEAST_BYTES_A_VALUE > block
     }
 
     /// One rank's writes.

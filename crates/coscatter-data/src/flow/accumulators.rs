@@ -244,6 +244,14 @@ impl Accumulators {
         }
     }
 
+    /// Frees all spares but those for combining, which have a share of their own.
+    pub fn free_mergers_spares(&mut self) {
+        for (_, spares) in self.spare.iter_mut().filter(|(kind, _)| kind.1 != Use::Combining) {
+            self.spare_bytes -= spares.tables.drain(..).map(|table| table.bytes()).sum::<usize>();
+            spares.lacking = 0;
+        }
+    }
+
     fn free_oldest(&mut self) {
         let oldest =
             self.spare.values_mut().filter(|it| !it.tables.is_empty()).min_by_key(|it| it.last_round);

@@ -31,7 +31,7 @@ pub(crate) struct Budget {
     pub slot_bytes: u64,
     /// The binary places that such a table has room for. It lists the few terms that lie beyond them.
     pub places: Range<u32>,
-    /// A merger that holds more fails the round. Only values that the plan has not seen can bring it there.
+    /// A merger that holds more packs its sums. Only an input that is read once can bring it there.
     pub most_merger_bytes: usize,
 }
 
@@ -132,9 +132,14 @@ impl Budget {
         let mut budget =
             Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes, ..Budget::unplanned(spec) };
         if plan.exponents.is_open {
-            // No result leaves before all is added, and then each frees its table. So tables can have the two blocks for results.
-            let blocks = tiling.layout().largest_block().saturating_mul(16 * u64::from(spec.components));
-            budget.most_merger_bytes = (bytes + own).saturating_add(blocks).try_into().unwrap_or(usize::MAX);
+            // No result leaves before all is added, and then each frees its table. So tables can have the three blocks for
+            // results, less those that other mergers may send. One table must be able to grow as wide as any.
+            let moved: u64 = routes.moved_from(settings.rank).iter().map(|it| it.end - it.start).sum();
+            let cells = tiling.layout().largest_block().saturating_mul(3) - moved;
+            let room = (bytes + own).saturating_add(cells.saturating_mul(8 * u64::from(spec.components)));
+            let widest = tiling.slots() as u64 * merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
+            budget.most_merger_bytes =
+                room.saturating_sub(widest).max(widest).try_into().unwrap_or(usize::MAX);
             budget.band = tiling.sweeps();
         } else {
             budget.places =

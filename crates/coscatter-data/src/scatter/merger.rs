@@ -8,7 +8,7 @@
 
 use super::owner::Owner;
 use super::thin::{self, Thin};
-use crate::combine::{Accumulator, Entry, Piece, Run, Write};
+use crate::combine::{Accumulator, Entry, PackedSums, Piece, Run, Write};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget::LISTED_SLOT_BYTES;
 use crate::flow::context::{Context, QUANTUM};
@@ -31,6 +31,8 @@ const _: () =
     assert!(2 * size_of::<Entry>() <= SLOTS_A_LISTED_ENTRY * LISTED_SLOT_BYTES, "a list may be half empty");
 /// A shorter list would soon be moved.
 const FIRST_LISTED_ENTRIES: usize = 64;
+/// With less than one part in so many of the room for their logs, packed sums would be unpacked for every few entries.
+const PARTS_OF_ROOM_A_LOG: usize = 16;
 
 /// So many values of thin tiles make one piece. They are given by their places if those take under a bit for each value between.
 const THIN_PIECE_VALUES: usize = 4 << 10;
@@ -78,6 +80,8 @@ struct Open {
     bucket: Bucket,
     listed: Vec<Entry>,
     table: Option<Accumulator>,
+    /// In the place of both, once it has been [packed](Merger::pack).
+    packed: Option<Box<PackedSums>>,
     usage: Use,
     entries: usize,
     counted: u64,
@@ -115,10 +119,16 @@ pub(super) struct Merger {
 
 impl Open {
     fn bytes(&self) -> usize {
-        self.listed.capacity() * size_of::<Entry>() + self.table.as_ref().map_or(0, Accumulator::bytes)
+        self.packed.as_ref().map_or_else(|| self.unpacked_bytes(), |packed| packed.bytes())
     }
 
-    /// Its table, with what was listed.
+    fn unpacked_bytes(&self) -> usize {
+        self.listed.capacity() * size_of::<Entry>()
+            + self.table.as_ref().map_or(0, Accumulator::bytes)
+            + self.packed.as_ref().map_or(0, |packed| packed.log_bytes())
+    }
+
+    /// Its table, with what was listed or packed.
     fn table(
         &mut self,
         context: &Context,
@@ -134,6 +144,7 @@ impl Open {
             table.add(&self.listed)?;
             self.listed.clear();
         }
+        self.packed.take().map(|packed| packed.unpack(table, &mut Run::default())).transpose()?;
         Ok(table)
     }
 
@@ -251,6 +262,7 @@ impl Merger {
             bucket,
             listed,
             table,
+            packed: None,
             usage: Use::Own,
             entries: bucket.width,
             counted: 0,
@@ -469,6 +481,7 @@ impl Merger {
             bucket,
             listed: Vec::new(),
             table: None,
+            packed: None,
             usage: Use::Merging,
             entries: 0,
             counted: 0,
@@ -476,10 +489,16 @@ impl Merger {
         });
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
-        match (open.lists(entries.len())?, entries) {
-            (true, _) => entries.append_to(&mut open.listed),
-            (false, Entries::Raw(entries)) => open.table(context, tools.accumulators)?.add(entries)?,
-            (false, Entries::Run(run)) => open.table(context, tools.accumulators)?.add_run(run)?,
+        match (open.lists(entries.len())?, &mut open.packed, entries) {
+            (_, Some(packed), Entries::Raw(entries)) => packed.add(entries)?,
+            (_, Some(packed), Entries::Run(run)) => {
+                self.entries.clear();
+                run.append_to(&mut self.entries);
+                packed.add(&self.entries)?
+            }
+            (true, ..) => entries.append_to(&mut open.listed),
+            (.., Entries::Raw(entries)) => open.table(context, tools.accumulators)?.add(entries)?,
+            (.., Entries::Run(run)) => open.table(context, tools.accumulators)?.add_run(run)?,
         }
         open.table.iter().for_each(|table| tools.accumulators.notice_growth(context, table));
         let mut effort = entries.len() + listed_before.saturating_sub(open.listed.len());
@@ -488,10 +507,34 @@ impl Merger {
             open.compact(context, tools.accumulators, &mut self.run)?;
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
-        if self.held_bytes - self.waiting_bytes > context.budget.most_merger_bytes {
-            return Err(ExchangeError::NoMemory(self.held_bytes));
+        let most = context.budget.most_merger_bytes;
+        if self.held_bytes - self.waiting_bytes + tools.accumulators.bytes() > most {
+            tools.accumulators.free_mergers_spares();
+        }
+        while self.held_bytes - self.waiting_bytes > most {
+            effort += self.pack(context, tools.accumulators)?;
         }
         Ok(effort)
+    }
+
+    /// Packs the bucket that gains most by it, unless the packed sums alone nearly fill the room. Gives the effort.
+    ///
+    /// A log counts twice, or it would have to outgrow the tables, and the least shortage would do away with them all.
+    fn pack(&mut self, context: &Context, accumulators: &mut Accumulators) -> Result<usize, ExchangeError> {
+        let unpacked_bytes: usize = self.open.values().map(Open::unpacked_bytes).sum();
+        let open =
+            self.open.values_mut().max_by_key(|it| it.unpacked_bytes() << u8::from(it.packed.is_some()));
+        let open = open.filter(|_| unpacked_bytes > context.budget.most_merger_bytes / PARTS_OF_ROOM_A_LOG);
+        let open = open.ok_or(ExchangeError::NoMemory(self.held_bytes))?;
+        let bytes_before = open.bytes();
+        let packed = PackedSums::of(open.table(context, accumulators)?, &mut self.run)?;
+        open.table.take().into_iter().for_each(|table| accumulators.put(context, table, open.usage, false));
+        accumulators.free_mergers_spares();
+        (open.packed, open.listed, open.usage) = (Some(packed.into()), Vec::new(), Use::Merging);
+        (open.entries, open.compact_at) =
+            (open.entries.max(open.bucket.width / SLOTS_A_LISTED_ENTRY), usize::MAX);
+        self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
+        Ok(bytes_before / 4)
     }
 
     /// Finishes some thin tiles from key `first` on and before `end`, in one table with a slot for each cell written.

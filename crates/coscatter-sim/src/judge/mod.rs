@@ -468,8 +468,12 @@ impl Judge {
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
             Fault::Disk { rank, .. } => self.bad_disks.contains(rank),
-            Fault::OutOfMemory { .. } => {
-                self.scenario.read_once && Shape::of(&self.scenario, round).has_wide_sums()
+            Fault::OutOfMemory { .. } if self.scenario.read_once => {
+                let batches = calls.values().filter_map(|(_, call)| match call {
+                    Submission::Scatter(_, batch) => Some(&**batch),
+                    _ => None,
+                });
+                Shape::of(&self.scenario, round).has_sums_beyond_the_bound(batches)
             }
             _ => false,
         }

@@ -21,6 +21,18 @@ fn memory_stays_within_its_bound_when_an_accumulation_is_many_times_the_budget()
 }
 
 #[test]
+fn terms_a_hundred_binades_apart_on_a_large_block_are_exact_and_within_the_memory_bound() {
+    const BLOCK: u64 = 1 << 19;
+    let job = Job::start(&[1, 1], &[("COSCATTER_BUDGET", "16MiB"), ("COSCATTER_KEEP", "2")]);
+    job.order(&job.all(), Order::AccumulateWide(BLOCK));
+    for got in job.all().into_iter().map(|rank| job.got(rank)) {
+        let Got::Memory { grown_bytes, bound_bytes, sum } = got else { panic!("{got:?}") };
+        assert!(grown_bytes <= bound_bytes && sum == 2 * BLOCK, "{got:?}");
+    }
+    job.close();
+}
+
+#[test]
 fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_each_write_once() {
     let (barrier, layout, cells) = (Barrier::new(2), Layout::blocks(100_000, 2), Vec::from_iter(0..100_000));
     job_with(

@@ -94,12 +94,24 @@ fn wide_values_late_in_such_an_input_are_exact_if_the_sums_fit_the_bound_and_ref
     let widen: fn(&mut Held) = |held| {
         for (at, sign) in [1.0, -1.0].into_iter().flat_map(|sign| (0..150_000).map(move |at| (at, sign))) {
             held.0.push(held.0[at]);
-            held.1.push(sign * 2f64.powi(at as i32 % 2000 - 1000));
+            held.1.push(sign / 3.0 * 2f64.powi(at as i32 % 2000 - 1000));
         }
     };
     start_once(Job { writes: |_| 300_000, cells: 700, ..ROOMY }, widen).finish();
     let ended = start_once(Job { writes: |_| 300_000, ..ROOMY }, widen).settle(&mut |_, _| {});
     assert!(matches!(ended, Err(ExchangeError::NoMemory(_))), "{ended:?}");
+}
+
+#[test]
+fn sums_of_such_an_input_whose_tables_would_not_fit_the_bound_are_packed_and_stay_exact() {
+    for seed in 0..12 {
+        let (binades, cells) = ([40, 70][seed % 2], [90_000, 300_000][seed / 2 % 2]);
+        let (link, moves) = ([Link::Fast, Link::Slow, Link::Changing][seed / 4], seed % 3 == 0);
+        let job = Job { writes: |_| 150_000, cells, binades, link, moves, seed: seed as u64, ..USUAL };
+        let bound = job.budget_bytes + 5 * 8 * job.layout().largest_block();
+        let all = start_once(job, |_| {}).finish().0;
+        assert!(all.iter().all(|stats| stats.peak_buffer_bytes <= bound), "{job:?}");
+    }
 }
 
 /// The counts of all ranks, with and without moved ranges, and with guesses that are right, low and high.

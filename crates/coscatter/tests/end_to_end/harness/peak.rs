@@ -49,6 +49,27 @@ pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, 
     growth(world, &all.finish()?, before)
 }
 
+pub fn accumulate_wide(world: &World, block: u64) -> Result<Got, Error> {
+    let (before, layout) = (status_bytes("VmRSS"), Layout::blocks(block * world.size() as u64, world.size()));
+    let wide = |bits: u64| f64::from_bits((973 + bits % 100) << 52 | bits >> 12);
+    let round = || {
+        let mut all = world.accumulate(&layout, Sum, Options::new())?;
+        for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
+            for first in (0..layout.cells()).step_by(1024) {
+                let cells: [u64; 1024] =
+                    std::array::from_fn(|at| (first + at as u64) * 7919 % layout.cells());
+                let term =
+                    |cell| if nth == 0 { 1.0 } else { sign * wide(coscatter_base::mix(4 * cell + nth)) };
+                all.add(&cells, &cells.map(term))?;
+            }
+        }
+        all.finish().inspect(|result| assert!(result.local().iter().all(|&it| it == world.size() as f64)))
+    };
+    // Until then the kept blocks leave room in the bound.
+    (0..3).try_for_each(|_| round().map(drop))?;
+    growth(world, &round()?, before)
+}
+
 fn growth(world: &World, result: &coscatter::Scattered<f64>, before: u64) -> Result<Got, Error> {
     let (grown_bytes, sum) = (status_bytes("VmHWM") - before, result.local().iter().sum::<f64>() as u64);
     Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(result.layout()), sum })
