@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 use coscatter_base::{Policy, Rank};
 use coscatter_sim::scenarios::{Size, Trial};
-use coscatter_sim::{Ending, FaultMix, Options, RARE_PATHS, Report, run};
+use coscatter_sim::{Ending, Options, RARE_PATHS, Report, run};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::mpsc::channel;
@@ -26,57 +26,8 @@ struct Args {
     /// With --replay: prints every frame too
     #[arg(long, requires = "replay")]
     frames: bool,
-    /// Gives every job this many ranks, 8 to a host
-    #[arg(long, value_parser = value_parser!(u32).range(1..))]
-    ranks: Option<u32>,
-    /// Gives every job this kind of faults
-    #[arg(long)]
-    fault_mix: Option<FaultMix>,
-    /// Gives every job thousands of buckets, under a budget that is small for them
-    #[arg(long, conflicts_with = "ranks")]
-    many_buckets: bool,
-    /// Gives every job enough hosts for relays, and ranks that set off before a plan that moves ranges
-    #[arg(long, conflicts_with_all = ["ranks", "many_buckets"])]
-    many_hosts: bool,
-    /// Gives every job the least legal budget, and inputs or an array far beyond it
-    #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts"])]
-    beyond_budget: bool,
-    /// Makes most rounds of every job gathers
-    #[arg(long)]
-    gathers: bool,
-    /// Has every job take checkpoints, and restore from them
-    #[arg(long)]
-    checkpoints: bool,
-    /// Has half of the scatters ask not to be stored
-    #[arg(long)]
-    unstored: bool,
-    /// Gives most rounds a grid layout
-    #[arg(long)]
-    grids: bool,
-    /// Gives most rounds, and the halos, a grid with any number of boxes a rank, and perhaps with gaps
-    #[arg(long)]
-    several_boxes: bool,
-    /// Gives every round one of and, xor, minloc and maxloc
-    #[arg(long)]
-    more_operations: bool,
-    /// Has callers keep their indices in patterns
-    #[arg(long)]
-    patterns: bool,
-    /// Makes every round one of ghost cells or shared nodes
-    #[arg(long)]
-    halos: bool,
-    /// Has most callers make their writes on demand, with delays
-    #[arg(long)]
-    on_demand: bool,
-    /// With --on-demand: they can make them only once, as in an accumulation
-    #[arg(long, requires = "on_demand")]
-    read_once: bool,
-    /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
-    #[arg(long)]
-    out_of_step: bool,
-    /// Has all restarts, or every third, find their stores copied, and restores the job whenever it stops for that
-    #[arg(long)]
-    moves: bool,
+    #[command(flatten)]
+    options: Options,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -128,39 +79,7 @@ fn read_batch() -> Result<Vec<(String, Args)>> {
 
 fn options(args: &Args) -> Options {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args {
-        ranks,
-        fault_mix,
-        many_buckets,
-        many_hosts,
-        beyond_budget,
-        gathers,
-        grids,
-        more_operations,
-        patterns,
-        ..
-    } = *args;
-    Options {
-        ranks,
-        fault_mix,
-        many_buckets,
-        many_hosts,
-        beyond_budget,
-        gathers,
-        grids,
-        more_operations,
-        patterns,
-        checkpoints: args.checkpoints,
-        unstored: args.unstored,
-        several_boxes: args.several_boxes,
-        read_once: args.read_once,
-        halos: args.halos,
-        on_demand: args.on_demand,
-        out_of_step: args.out_of_step,
-        moves: args.moves,
-        planted: None,
-        trace,
-    }
+    Options { trace, ..args.options }
 }
 
 /// Runs the seeds of all configurations in their order, and prints the totals of each when it has ended.

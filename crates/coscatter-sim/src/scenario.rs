@@ -47,46 +47,65 @@ impl FaultMix {
     }
 }
 
-/// What is fixed from outside, instead of by the seed.
-#[derive(Clone, Copy, Debug, Default)]
+/// What is fixed from outside, instead of by the seed. No seed turns on any of the switches itself.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
-    /// The number of ranks. They are then 8 to a host, with small inputs and few faults.
+    /// Gives every job this many ranks, 8 to a host, with small inputs and few faults
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub ranks: Option<u32>,
-    /// The fault mix.
+    /// Gives every job this kind of faults
+    #[arg(long)]
     pub fault_mix: Option<FaultMix>,
-    /// Whether the job has thousands of buckets in each round. No seed chooses this itself.
+    /// Gives every job thousands of buckets, under a budget that is small for them
+    #[arg(long, conflicts_with = "ranks")]
     pub many_buckets: bool,
-    /// Whether the job has enough hosts for relays, and ranks that set off before a plan. No seed chooses this itself.
+    /// Gives every job enough hosts for relays, and ranks that set off before a plan that moves ranges
+    #[arg(long, conflicts_with_all = ["ranks", "many_buckets"])]
     pub many_hosts: bool,
-    /// Whether the job has a legal budget, and inputs or an array far beyond it. No seed chooses this itself.
+    /// Gives every job the least legal budget, and inputs or an array far beyond it
+    #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts"])]
     pub beyond_budget: bool,
-    /// Whether gathers are mixed with the scatters. No seed chooses this itself.
+    /// Makes most rounds of every job gathers
+    #[arg(long)]
     pub gathers: bool,
-    /// Whether checkpoints are taken and restored. The job is then stored. No seed chooses this itself.
+    /// Has every job take checkpoints, and restore from them
+    #[arg(long)]
     pub checkpoints: bool,
-    /// Whether half of the scatters are not stored. No seed chooses this itself.
+    /// Has half of the scatters ask not to be stored
+    #[arg(long)]
     pub unstored: bool,
-    /// Whether most rounds have a grid layout. No seed chooses this itself.
+    /// Gives most rounds a grid layout
+    #[arg(long)]
     pub grids: bool,
-    /// Whether the rounds are of and, xor, minloc and maxloc. No seed chooses this itself.
-    pub more_operations: bool,
-    /// Whether callers keep their indices in patterns. No seed chooses this itself.
-    pub patterns: bool,
-    /// Every round is one of ghost cells or shared nodes.
-    pub halos: bool,
-    /// Writes on demand can be made only once.
-    pub read_once: bool,
-    /// Grids have any number of boxes a rank, and perhaps gaps.
+    /// Gives most rounds, and the halos, a grid with any number of boxes a rank, and perhaps with gaps
+    #[arg(long)]
     pub several_boxes: bool,
-    /// Whether most scatters make their writes on demand. No seed chooses this itself.
+    /// Gives every round one of and, xor, minloc and maxloc
+    #[arg(long)]
+    pub more_operations: bool,
+    /// Has callers keep their indices in patterns
+    #[arg(long)]
+    pub patterns: bool,
+    /// Makes every round one of ghost cells or shared nodes
+    #[arg(long)]
+    pub halos: bool,
+    /// Has most callers make their writes on demand, with delays
+    #[arg(long)]
     pub on_demand: bool,
-    /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
+    /// With --on-demand: they can make them only once, as in an accumulation
+    #[arg(long, requires = "on_demand")]
+    pub read_once: bool,
+    /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
+    #[arg(long)]
     pub out_of_step: bool,
-    /// Whether restarts are on copies of their stores: all, or every third. No seed chooses this itself.
+    /// Has all restarts, or every third, find their stores copied, and restores the job whenever it stops for that
+    #[arg(long)]
     pub moves: bool,
     /// A bug for the checks to find.
+    #[arg(skip)]
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
+    #[arg(skip)]
     pub trace: u8,
 }
 

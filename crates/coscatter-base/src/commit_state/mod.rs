@@ -156,11 +156,6 @@ impl CommitState {
         self.kept.last().map_or(Round(0), |record| record.round).max(self.extras.gathers.last())
     }
 
-    /// The scatter that committed before the last one, or round 0.
-    pub fn previous_scatter(&self) -> Round {
-        self.kept.iter().nth_back(1).map_or(self.expired, |record| record.round)
-    }
-
     /// Whether the two have the same commits, whatever failures follow.
     pub fn has_commits_of(&self, other: &CommitState) -> bool {
         self.kept == other.kept && self.extras.gathers == other.extras.gathers

@@ -6,6 +6,8 @@
 //! Invariant: a step's counts leave a level once, when no sender can add to them. The watermarks only rise. A rank knows
 //! no total before the routes are final: it has the plan, or all ranks have set off without one.
 
+#[cfg(test)]
+mod tests;
 mod ways;
 
 pub(crate) use super::counts::{Counts, Level};
