@@ -17,7 +17,8 @@ pub fn run(sh: &Shell, Args { options }: Args) -> Result<()> {
 
 /// With the command among the packages, the dependencies have the features that `cargo xtask install` gives them,
 /// and are compiled once.
-const RELEASE_TEST: &str = "test --locked --release -p coscatter-cli -p coscatter-sim --test simulator";
+const RELEASE_TEST: &str =
+    "test --locked --release -p coscatter-c -p coscatter-cli -p coscatter-sim --test simulator";
 
 pub fn build_release(sh: &Shell) -> Result<()> {
     crate::install::build_release(sh)?;
