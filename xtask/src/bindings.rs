@@ -6,7 +6,7 @@ use anyhow::Result;
 use std::path::PathBuf;
 use xshell::{Shell, cmd};
 
-pub const DEBIAN_PACKAGES: &str = "cmake g++ gfortran iproute2 libmpich-dev libopenmpi-dev libpetsc-real-dev make \
+pub const DEBIAN_PACKAGES: &str = "cmake g++ gfortran git iproute2 libmpich-dev libopenmpi-dev libpetsc-real-dev make \
                                    mpich munge openmpi-bin pkgconf python3-venv slurm-client slurmctld slurmd \
                                    python3-torch valgrind";
 

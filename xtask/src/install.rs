@@ -41,14 +41,21 @@ pub struct Args {
 pub fn run(sh: &Shell, args: Args) -> Result<()> {
     let prefix = std::path::absolute(&args.prefix)?;
     let built = target_dir()?.join(if args.debug { "debug" } else { "release" });
+    let compiler = args.fortran.or(sh.var("FC").ok()).or(on_path("gfortran").then(|| "gfortran".into()));
+    // The module takes one core for as long as the library takes all the others.
+    std::thread::scope(|threads| {
+        let (its, prefix) = (sh.clone(), &prefix);
+        let fortran = compiler.as_ref().map(|it| threads.spawn(move || build_fortran(&its, it, prefix)));
+        if args.debug { build_debug(sh) } else { build_release(sh) }?;
+        fortran.map_or(Ok(()), |thread| thread.join().expect("it does not panic"))
+    })?;
+    if compiler.is_none() {
+        println!("Left out the Fortran module: there is no gfortran, and --fortran names no other.");
+    }
     if args.debug {
-        let packages = ["-p", "coscatter-c", "-p", "coscatter-cli", "-p", "coscatter-python"];
-        cmd!(sh, "cargo build --locked {packages...}").run()?;
         let package = prefix.join("python/coscatter");
         place_all(sh, "bindings/python/coscatter", &package)?;
         place(sh, &built.join("libcoscatter_python.so"), &package.join("_native.abi3.so"))?;
-    } else {
-        build_release(sh)?;
     }
 
     let shared =
@@ -58,12 +65,6 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
     place(sh, &built.join("libcoscatter_c.so"), &prefix.join("lib").join(shared))?;
     cmd!(sh, "ln -sf {shared} {prefix}/lib/libcoscatter.so").quiet().run()?;
     place_all(sh, "bindings/c/include", &prefix.join("include"))?;
-
-    let compiler = args.fortran.or(sh.var("FC").ok()).or(on_path("gfortran").then(|| "gfortran".into()));
-    match &compiler {
-        Some(compiler) => build_fortran(sh, compiler, &prefix)?,
-        None => println!("Left out the Fortran module: there is no gfortran, and --fortran names no other."),
-    }
 
     for (folder, file) in [
         ("pkgconfig", "coscatter.pc"),
@@ -86,6 +87,10 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
     Ok(())
 }
 
+fn build_debug(sh: &Shell) -> Result<()> {
+    Ok(cmd!(sh, "cargo build --locked -p coscatter-c -p coscatter-cli -p coscatter-python").run()?)
+}
+
 pub fn build_release(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?)
 }
@@ -97,10 +102,10 @@ fn build_fortran(sh: &Shell, compiler: &str, prefix: &Path) -> Result<()> {
     let _inside = sh.push_dir(scratch.path());
     cmd!(sh, "{compiler} -O2 -fPIC -c {sources...}").quiet().run()?;
     cmd!(sh, "ar rcs libcoscatter_fortran.a {objects...}").quiet().run()?;
-    sh.copy_file("libcoscatter_fortran.a", prefix.join("lib"))?;
+    sh.copy_file("libcoscatter_fortran.a", sh.create_dir(prefix.join("lib"))?)?;
     // gfortran needs only coscatter.mod, but other compilers follow it to the modules that it uses.
     for module in sh.read_dir(".")?.iter().filter(|file| file.extension().is_some_and(|it| it == "mod")) {
-        sh.copy_file(module, prefix.join("include"))?;
+        sh.copy_file(module, sh.create_dir(prefix.join("include"))?)?;
     }
     Ok(())
 }

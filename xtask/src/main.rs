@@ -4,6 +4,7 @@ mod bindings;
 mod chaos;
 mod demo;
 mod install;
+mod installs;
 mod model;
 mod nextest;
 mod packages;
@@ -29,6 +30,8 @@ enum Task {
     Demo,
     /// Installs the libraries, headers, Fortran module and the coscatter command
     Install(install::Args),
+    /// Installs from the crates, a wheel, an sdist, a git URL and a prefix, and runs storms with each
+    Installs,
     /// Runs ruff on the Python files, and mypy on those that are not tests
     LintPython,
     /// Checks commit and epoch founding in every run of a small job
@@ -53,6 +56,7 @@ fn main() -> anyhow::Result<()> {
         Task::Chaos(args) => chaos::run(&sh, args),
         Task::Demo => demo::run(&sh),
         Task::Install(args) => install::run(&sh, args),
+        Task::Installs => installs::run(&sh),
         Task::LintPython => python::install_tools(&sh).and_then(|()| python::lint(&sh)),
         Task::Model(args) => model::run(&sh, args),
         Task::Scale(args) => scale::run(&sh, args),

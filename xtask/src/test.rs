@@ -3,7 +3,7 @@
 use crate::steps::Kind::{Build, Simulated, Timed};
 use crate::steps::{self, Kind, Step};
 use crate::workspace::cores;
-use crate::{bindings, chaos, nextest, packages, python, sim};
+use crate::{bindings, chaos, installs, nextest, packages, python, sim};
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
 use xshell::{Shell, cmd};
@@ -17,8 +17,10 @@ const STEPS: &[Step] = &[
     step("clippy", Build, &["build"], clippy),
     step("doc", Build, &["build"], doc),
     step("build-release", Build, &[], sim::build_release),
-    step("install", Build, &["tools", "build-release"], bindings::install),
+    step("install", Build, &["tools"], bindings::install),
     step("wheel", Build, &["tools", "build-release"], bindings::install_wheel),
+    step("from-source", Build, &["tools"], installs::from_source),
+    step("from-wheel", Build, &["wheel"], installs::from_wheel),
     step("sim-tests", Simulated, &["tools", "build"], nextest::simulated),
     step("sim-seeds", Simulated, &["build"], sim::share),
     step("sim-release", Simulated, &["build-release"], sim::test_release),
