@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Counts one rank's system calls, allocations and instructions for a tiny round. See README.md.
+"""Counts one rank's system calls, allocations and instructions for a tiny round.
+
+It needs strace and valgrind, and short.c compiled: COSCATTER_DURABILITY=bare bench/counts.py ./short
 
 Each figure is the difference between a long run and a short one, so the join and the close cancel.
 Polls are left out, since their number depends only on how long the other ranks take.

@@ -1,5 +1,10 @@
 // Halos against their rivals, on a cube of ranks: `halo ghosts SIDE LAYERS FIELDS ROUNDS` or `halo shared SIDE ROUNDS`.
-// See README.md. Each round has new values, which are whole numbers, so that every contender must give the same bits.
+// Each round has new values, which are whole numbers, so that every contender must give the same bits.
+// The rivals are PETSc's DMLocalToGlobal and DMGlobalToLocal, which also pass over the inside of each box, and for shared nodes
+// a plain MPI_Isend exchange. It prints the median of the slowest rank's times. halo.f90 and halo.py time the same sums.
+//
+//     mpicc -O3 bench/halo.c $(pkg-config --cflags --libs coscatter petsc) -o halo
+//     COSCATTER_DURABILITY=bare bench/launch 4x2 0 -x COSCATTER_DURABILITY $PWD/halo ghosts 64 1 3 100
 
 #include <coscatter_mpi.h>
 #include <petscdmda.h>

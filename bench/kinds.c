@@ -1,5 +1,8 @@
 // Times a scatter of evenly spread writes for every index width, type, operation, number of components and layout.
-// It uses only the C API, so it links against any version. It checks no answers. See README.md.
+// It uses only the C API, so it links against any version. It checks no answers.
+//
+//     cc -O2 bench/kinds.c $(pkg-config --cflags --libs coscatter) -o kinds
+//     COSCATTER_DURABILITY=bare coscatter run -n 4 --hosts 2 -- ./kinds 5e6 4e6
 
 #include <coscatter.h>
 #include <stdio.h>

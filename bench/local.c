@@ -1,5 +1,8 @@
 // Times scatters into each rank's own box against a plain loop over the same arrays, and compares their answers.
-// It uses only the C API, so it links against any version. See README.md.
+// It uses only the C API, so it links against any version.
+//
+//     cc -O3 bench/local.c $(pkg-config --cflags --libs coscatter) -lm -o local
+//     COSCATTER_DURABILITY=bare ./local 4e6 64    # so many writes into 64^3 cells; it also runs under `coscatter run`
 
 #include <coscatter.h>
 #include <math.h>

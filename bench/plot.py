@@ -3,6 +3,8 @@
 
 bench/plot.py                          # bench/results/*.txt into docs/plots/race.svg
 bench/plot.py FILE... -o PLOT.svg
+
+All outputs must have one set-up. A bar is the median of a workload's runs, and the best MPI is the fastest mpi-* that ran.
 """
 
 import argparse

@@ -1,4 +1,8 @@
-// Tiny rounds, one after another, through the C API: `short ROUNDS [read]`. See README.md.
+// Tiny rounds, one after another, through the C API: `short ROUNDS [read]`. short.f90 and short.py do the same.
+// Those of bench/run take about three times as long, since its work between them leaves the code cold.
+//
+//     cc -O2 bench/short.c $(pkg-config --cflags --libs coscatter) -o short
+//     COSCATTER_DURABILITY=bare coscatter run -n 8 --hosts 4 -- ./short 2000 read
 //
 // A rank makes 1,000 new writes a round into its 3,125 cells, 5% of them into the next rank's. Their values are whole
 // numbers, so each rank checks its block against a plain sum. With `read`, rank 0 then times reads of one remote cell,

@@ -16,7 +16,7 @@ nowhere while ranks crash and links break.
 
 | word | meaning |
 |---|---|
-| storm, calm, zipf, halo | That bad step, even writes, a power law, and mostly local writes. [All workloads.](../docs/running.md#the-benchmark) |
+| storm, calm, zipf, halo | That bad step, even writes, a power law, and mostly local writes. `coscatter bench --help` lists all workloads. |
 | `64x4 100 storm 4e5 2e7` | 64 hosts of 4 ranks, links of 100 Mbit/s (0 is unthrottled), the workload, writes a rank, and cells. |
 | floor | The time that the busiest link needs for 8 bytes a distinct cell. [Its definition.](../bench/README.md) |
 | skew | The busiest link or rank over the mean. |
@@ -126,6 +126,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 
 | page | question |
 |---|---|
+| [the-manual](the-manual.md) | How did 37,000 words of documents become a short manual, and where did each section go? Older pages name the old ones. |
 | [crates-and-names](crates-and-names.md) | How is the code divided, and what are its parts called? Older pages use the names that it lists as old. |
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
 | [world-id](world-id.md) | How do the cases of a script stay apart when a rank fails? |

@@ -63,7 +63,7 @@ A run's figure is the median of five steps (200 for small rounds), and ratios ar
 The goal of 1.2x the floor is reached on calm, and on storm in two runs of three. **Zipf and halo do not reach it.** Zipf has only 4 to 7%
 to spare against MPI. An older version (6bb0adf) missed that bar once in three runs (**1.87**), and halo's 2x once (**2.04**), when other virtual machines took cores.
 
-Not every MPI variant ran. Those left out have [been slower](../bench/README.md#the-rivals-among-themselves), but for mpi-direct on zipf, which was never timed.
+Not every MPI variant ran. Those left out have [been slower](the-manual.md#the-rivals-among-themselves), but for mpi-direct on zipf, which was never timed.
 
 | workload | the best in every run | also ran |
 |---|---|---|

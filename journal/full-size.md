@@ -250,7 +250,7 @@ COSCATTER_POLICY=direct bench storm --steps 1   # but with --writes 1e7 --cells 
 
 ### Every step (measured)
 
-[running.md](../docs/running.md#the-benchmark) explains the columns. The floor is calculated from the step's own writes.
+[running.md](../crates/coscatter-cli/src/help/bench.txt) explains the columns. The floor is calculated from the step's own writes.
 Figures beyond a bar are bold; the bars are for the adaptive policy. The links lead to the raw records, in which only a host's name was changed.
 
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
@@ -267,7 +267,7 @@ Figures beyond a bar are bold; the bars are for the adaptive policy. The links l
 - **Refusals.** No round was refused without a fault.
 - **What the plan buys.** Direct took 3.27 times its floor, and its busiest link carried 2.9 times the mean. It had a quarter of the input, and the adaptive policy was not run on that.
   [Earlier](#earlier-runs-measured), both ran at full size.
-- **The network alone.** [Plain TCP](../bench/README.md#the-network-alone) reached about 460 to 480 Mbit/s among these hosts, at which a storm step's bytes need 28 to 30 s (calculated).
+- **The network alone.** [Plain TCP](../bench/plain_tcp.c) reached about 460 to 480 Mbit/s among these hosts, at which a storm step's bytes need 28 to 30 s (calculated).
 - **The cores** of a usual host were 55% busy, and of the busiest 90%. [Its story](#the-fifth-run-the-bar-is-met) has more, and tells of a first calm job that a mistimed fault spoilt.
 
 ### A power loss at full traffic (measured)

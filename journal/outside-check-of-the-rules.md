@@ -93,7 +93,7 @@ and 31 faults with 300,000 writes a rank (45094). The planted bugs were caught i
 1. **At 512 ranks, *copied* and *mixed* list every rank before they say what is wrong.** That is 2.5 KB of numbers. The client keeps 2 KB of an error, so it never saw the advice. Every value of that run was right.
    Fixed by naming a row of ranks by its ends, and seen to hold at 512 ranks. Ranks that are dealt to hosts in turn still make a long list.
 2. **A backup that is copied while rounds commit is seldom of use.** Of 34, 27 stopped as *log lost* after their restore, 2 lacked blocks, and 5 were whole. None gave a wrong value.
-   Each one that was copied while the job was paused resumed. No document said how to make a backup, and [restart.md](../docs/restart.md#copies-and-backups) now does.
+   Each one that was copied while the job was paused resumed. No document said how to make a backup, and [restart.md](../docs/recovery.md#copies-and-backups) now does.
 3. **Ranks on a restored copy shut out the live originals, if they have the job's key and seeds.** Only then do they stop as *mixed*. That is promise 11, but under *forked* the live process keeps its place.
    The originals lose nothing, and resume when they are started again. If all ranks are started so, they run as a job of their own. The manual says to use another key.
    The scene had wrongly expected a stop there too, and held two jobs against one history. The originals' records alone are consistent.

@@ -31,7 +31,7 @@ bench halo --writes 4e5 --steps 5
 
 ![Links and cores in each storm step](plots/256-after.svg)
 
-Misses are bold, and [running.md](../docs/running.md#the-benchmark) explains the columns. The floor is calculated from the step's own writes.
+Misses are bold, and [running.md](../crates/coscatter-cli/src/help/bench.txt) explains the columns. The floor is calculated from the step's own writes.
 The links lead to the raw records, in which only a host's name was changed. The first two jobs ran 5bacaa3, less a condition that matters only up to 64 hosts.
 
 | job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | resends | peak, MiB |

@@ -10,6 +10,7 @@
 !>
 !> - Cells count from 1, unless a round is given another `first_index`. Its result then counts from that,
 !>   in reads and in the bounds of coscatter_local, also after coscatter_open. Ranks count from 0, as in MPI.
+!> - The communicator may be one of mpi_f08 or of mpi. Each `use coscatter` takes gfortran about a second, and less with `only`.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read. So does any shape that lies across that of the
@@ -20,7 +21,7 @@
 !>   The compiler refuses an assumed size, as in cells(*), and an assumed rank. Pass cells(1:n).
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new. Values have their rank, one more
 !>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather has rank 1 to 4.
-!> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/porting.md.
+!> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/known-issues.md.
 !> - A scalar in place of the values serves all writes. The calls that take or make cells have an optional `skip_outside`,
 !>   but for coscatter_read: if it is true, an index beyond the array is left out.
 !> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as

@@ -1,4 +1,4 @@
-"""The examples and the guide, against the installation."""
+"""The examples, against the installation."""
 
 import re
 import subprocess
@@ -62,11 +62,3 @@ def test_the_ported_petsc_deposit_agrees_with_the_old():
     if subprocess.run(["pkg-config", "PETSc"]).returncode != 0:
         leave_out("needs PETSc")
     assert mpi.run(3, build(mpi.cc, PORTING / "petsc.c", "PETSc")).count("agree") == 3
-
-
-@pytest.mark.parametrize("language, sources", [("c", PORTING.glob("*.c")), ("fortran", [DEPOSIT / "deposit.f90"])])
-def test_the_guide_quotes_only_lines_that_are_tested(language, sources):
-    tested = {line.strip() for source in sources for line in source.read_text().splitlines()}
-    quotes = re.findall(f"```{language}\n(.*?)```", (ROOT / "docs/porting.md").read_text(), re.DOTALL)
-    assert quotes
-    assert {line.strip() for quote in quotes for line in quote.splitlines()} <= tested

@@ -1,9 +1,5 @@
-//! Runs the Rust programs of the documents as tests.
+//! Runs the Rust programs of the manual as tests.
 
 #[cfg(doctest)]
-#[doc = include_str!("../../README.md")]
-struct Readme;
-
-#[cfg(doctest)]
-#[doc = include_str!("../../docs/restart.md")]
-struct Restart;
+#[doc = include_str!("../../docs/porting.md")]
+struct Porting;

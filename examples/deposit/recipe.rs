@@ -1,4 +1,4 @@
-//! The very lines of docs/restart.md and docs/grids.md survive a pause and a crash. build.rs puts them together.
+//! The very lines of coscatter's reference/faults.md survive a pause and a crash. build.rs puts them together.
 
 use std::net::TcpListener;
 use std::path::Path;

@@ -1,4 +1,4 @@
-/* An MPI_Alltoallv deposit, before and after. docs/porting.md quotes both, and main compares them.
+/* An MPI_Alltoallv deposit, before and after. Its main compares the two.
  *
  *     mpicc alltoallv.c $(pkg-config --cflags --libs coscatter) && mpirun -n 4 ./a.out
  */

@@ -1,4 +1,4 @@
-/* A VecSetValues deposit, before and after. docs/porting.md quotes both, and main compares them.
+/* A VecSetValues deposit, before and after. Its main compares the two.
  *
  *     mpicc petsc.c $(pkg-config --cflags --libs coscatter PETSc) && mpirun -n 4 ./a.out
  */

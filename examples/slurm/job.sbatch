@@ -6,6 +6,9 @@
 #
 # The program must know how to resume, as examples/tidewater does. Results are kept in a temporary folder
 # on each node, unless COSCATTER_STORE names one. If the job ends without closing, those folders stay.
+# Restore stores that you copy from one allocation to the next, once on each node that has some:
+#
+#     coscatter store restore FOLDER --as $SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}
 #
 # Slurm ends a job that loses the node of its script, the first. To outlive that one too, run this file
 # from a login node: SPARES=2 salloc --no-kill --exclusive --nodes=66 job.sbatch ...

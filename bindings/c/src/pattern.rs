@@ -155,7 +155,7 @@ pub unsafe extern "C" fn coscatter_refuse_with(
     })
 }
 
-/// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
+/// Gives the memory that a pattern holds between rounds. Rust's `Pattern::bytes` says how much that can be.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_pattern_bytes(
     pattern: Option<&PatternHandle>,

@@ -88,7 +88,7 @@ def blocks_are_boxes(world):
 
 
 def a_killed_rank_gets_its_grid_again(world):
-    """All ranks make it at each try, as docs/grids.md says."""
+    """All ranks make it at each try, as docs/recovery.md says."""
     while True:
         try:
             grid = world.grid(SHAPE, pencil((1, 1, world.size), world.rank), periodic=True)

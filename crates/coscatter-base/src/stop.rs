@@ -86,7 +86,7 @@ pub enum Stop {
     #[error(
         "this start has the stores of {found} of the job's {voters} voters, and needs more than half, since the rest of the \
          job may go on elsewhere. No result has been changed. Start it on more of the machines that it ran on, and end \
-         its older processes. If the other stores are lost for good, see docs/resizing.md"
+         its older processes. If the other stores are lost for good, see docs/recovery.md"
     )]
     NoMajority { found: u32, voters: u32 },
     /// A job that resizes has found no copy of some blocks of a kept round, or of the last checkpoint.

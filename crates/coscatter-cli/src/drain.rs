@@ -10,6 +10,7 @@ use std::time::Duration;
 const TURN: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/drain.txt"))]
 pub struct Args {
     /// The host's name, as in COSCATTER_HOST or else the machine's own
     #[arg(value_name = "HOST")]

@@ -13,6 +13,7 @@ const UPGRADED: &str = "A grid that an earlier release has stored";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("cut").args(["parts", "boxes"]).requires("shape"))]
+#[command(after_long_help = include_str!("help/export.txt"))]
 pub struct Args {
     /// What the job was given as its store, or one rank's folder `rank-R` in that. Repeat it for each machine's
     #[arg(long = "store", required = true, value_name = "FOLDER")]

@@ -27,7 +27,7 @@
 //!   [`Durability::Bare`], they survive crashes and restarts.
 //! - **Bounded memory.** See [`World::memory_bound_bytes`]. Skew and stalled peers don't raise it.
 //!
-//! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
+//! A [`World`] runs three threads, and up to two more. They block all signals, and it installs no
 //! signal handlers. A forked child has none of its sockets and locks.
 
 mod api;
@@ -36,6 +36,8 @@ mod error;
 pub mod observe;
 mod os;
 mod progress;
+#[cfg(doc)]
+pub mod reference;
 mod store;
 mod transport;
 

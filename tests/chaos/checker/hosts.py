@@ -1,4 +1,4 @@
-"""Who votes and who keeps whose copy, as docs/guarantees.md says."""
+"""Who votes and who keeps whose copy, as crates/coscatter/src/reference says."""
 
 
 class Hosts:

@@ -67,7 +67,7 @@ fn the_reason_of_the_last_restart_is_kept_beside_those_of_the_last_24_runs() {
 #[test]
 fn users_are_sent_back_to_a_checkpoint_only_for_faults_that_all_ranks_hear() {
     let page =
-        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/restart.md")).unwrap();
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/recovery.md")).unwrap();
     let rows = page.lines().filter_map(|line| line.strip_prefix("| failed: ")?.split_once(" | "));
     let goes_back =
         |advice: &str| advice.contains("from your checkpoint") || advice.contains("as for *restarted*");

@@ -74,6 +74,9 @@ pub struct Stats {
     /// Entries that this rank merged as a merger, from all hosts.
     pub entries_merged: u64,
     /// How much it was meant to merge beside other ranks: 1, or less if its host held up the rounds before.
+    ///
+    /// It falls by twice the host's delay beyond 5% of the round, down to 0.05, as far as other links can take what it sheds.
+    /// It rises while the host is on time, and is 1 again once the host ends among the first.
     pub weight: f64,
     /// Finished values that this rank forwarded to their owners.
     pub entries_forwarded: u64,

@@ -9,6 +9,7 @@ use std::time::Duration;
 const MAX_WRITES: u64 = 400_000_000;
 
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/bench.txt"))]
 pub struct Args {
     /// Where the writes land
     #[arg(value_enum, default_value_t = Workload::Storm)]

@@ -1,4 +1,4 @@
-//! What the benchmark reports. These types are its JSON, which `docs/running.md` describes.
+//! What the benchmark reports. These types are its JSON, which `help/bench.txt` describes.
 
 use super::args::Args;
 use super::check::Verdict;

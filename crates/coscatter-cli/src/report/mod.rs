@@ -22,6 +22,7 @@ use std::process::ExitCode;
 use steps::{Run, Series};
 
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/report.txt"))]
 pub struct Args {
     /// The folder that COSCATTER_RECORD named. If it holds several jobs, the latest is shown
     folder: PathBuf,

@@ -10,6 +10,7 @@ const FAULTS: &str = "Faults";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("place").args(["node", "first_rank", "spare"]))]
+#[command(after_long_help = include_str!("../help/run.txt"))]
 pub struct Args {
     /// How many ranks to start on this machine
     #[arg(short = 'n', long, value_parser = clap::value_parser!(u32).range(1..))]

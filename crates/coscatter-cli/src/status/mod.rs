@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/status.txt"))]
 pub struct Args {
     #[command(flatten)]
     job: JobChoice,

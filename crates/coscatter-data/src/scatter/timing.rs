@@ -1,4 +1,7 @@
-//! Prints what a write costs one host of Tidewater at full size, and what that host sends in larger jobs. See bench/README.md.
+//! Prints what a write costs one host of Tidewater at full size, and what that host sends in larger jobs.
+//!
+//! `cargo test --release -p coscatter-data --lib NAME -- --ignored --nocapture`, where the name is `report_cost_of_a_write`
+//! or `report_counts_at_scale`. Each needs about 7 GB. `COSCATTER_SIMD=avx2` shows what a host without AVX-512 pays.
 //!
 //! One thread takes the host's ranks in turn. There is no network, and the other hosts write nothing, so each
 //! record that leaves is decoded and merged here in place of one that would come. It asserts nothing about time.

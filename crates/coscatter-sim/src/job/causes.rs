@@ -1,4 +1,4 @@
-//! Whether a process that stops as *forked* or as *may have closed* has the cause that docs/guarantees.md asks for.
+//! Whether a process that stops as *forked* or as *may have closed* has the cause that reference/stores.md asks for.
 //!
 //! It goes by what the disks hold and the callers have heard, and not by the recovery state that the ranks have gathered.
 

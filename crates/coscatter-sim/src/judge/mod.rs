@@ -544,7 +544,7 @@ impl Judge {
     }
 }
 
-/// The faults that docs/guarantees.md lets a failing disk acknowledge.
+/// The faults that coscatter's reference/stores.md lets a failing disk acknowledge.
 fn is_no_vote(fault: &Fault) -> bool {
     matches!(
         fault,

@@ -1,5 +1,5 @@
 //! "If most voters were replaced on empty disks while their older processes still run, those go on failing rounds
-//! among themselves, and can be any number of rounds ahead of the job. They commit none." (docs/guarantees.md)
+//! among themselves, and can be any number of rounds ahead of the job. They commit none." (coscatter's reference/stores.md)
 
 use crate::agenda::Pid;
 use coscatter_base::{MemberInfo, Rank, Roster, Round};

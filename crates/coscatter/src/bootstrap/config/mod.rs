@@ -64,7 +64,7 @@ pub struct Config {
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
     /// `COSCATTER_WORLD`: only ranks with the same name join each other, and stores don't record it. Default: `job` if that
-    /// was set, or else the program with its arguments. `docs/running.md` has the whole rule.
+    /// was set, or else the program with its arguments. See [the whole rule](crate::reference::launching).
     pub world: Option<String>,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
@@ -165,7 +165,7 @@ impl Config {
     /// The settings in the `COSCATTER_*` variables. An empty variable counts as not set.
     ///
     /// With no `COSCATTER_RANK`, the rank and the size come from the launcher, and so do the
-    /// seeds and the key unless they are set: see `docs/launchers.md`. With no launcher at all, this is
+    /// seeds and the key unless they are set: see `docs/running.md`. With no launcher at all, this is
     /// a world of one.
     ///
     /// # Errors
