@@ -81,3 +81,19 @@ fn number(rng: &mut Rng) -> Vec<u8> {
         _ => vec![rng.u8(..8)],
     }
 }
+
+/// No spare offers itself to a hostile job, so those never send these messages.
+#[test]
+fn no_change_to_the_messages_of_a_takeover_causes_a_panic() {
+    use crate::{FaultMix, Job, Nemesis, Options, Scenario, play};
+    let topic = Some(coscatter_base::codec::encode(&coscatter_channel::Topic::Vacancies)[0]);
+    let has_met_one = |&seed: &u64| {
+        let options = Options { fault_mix: Some(FaultMix::Spares), ..Options::default() };
+        let mut job = Job::new(Scenario::new(seed, &options), 0);
+        let mut nemesis = Nemesis::new(&mut job);
+        job.forger = Some(Forger { to_spare: 1, one_in: 2 << (seed % 3), topic });
+        _ = play(&mut job, &mut nemesis);
+        job.forger.is_some_and(|forger| forger.to_spare == 0)
+    };
+    assert!((0..24).filter(has_met_one).count() >= 8);
+}

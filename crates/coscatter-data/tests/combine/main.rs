@@ -4,5 +4,6 @@ mod accumulators;
 mod any_route;
 mod block;
 mod encoding;
+mod pieces;
 mod reference;
 mod values;

@@ -1,4 +1,5 @@
 mod file_systems;
+mod forged;
 mod fuse;
 mod large;
 mod model;
