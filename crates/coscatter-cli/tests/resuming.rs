@@ -274,9 +274,36 @@ fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_th
 fn a_job_of_one_world_resumes_under_new_arguments_time_after_time() {
     let folder = tempdir().unwrap();
     for count in ["1", "2", "3"] {
-        let ended = join_in(folder.path(), "crash", &[("COSCATTER_WORLD", count), ("COSCATTER_KEY", count)]);
+        let ended = Job::start(joining_in(folder.path(), "crash").arg(count).env("COSCATTER_KEY", count));
         assert_eq!(counts(&ended.wait().stdout), [count]);
     }
+}
+
+#[test]
+fn a_case_that_did_not_get_to_its_join_is_not_given_the_results_of_the_next() {
+    // By their names, or only by their arguments.
+    for first in ["COSCATTER_WORLD=first exec \"$0\"", "\"$0\" first"] {
+        let temporary = tempdir().unwrap();
+        let script =
+            format!("[ $END ] || END=crash next || exit; {first} --exact rank --ignored --nocapture");
+        let crashed = start_script("", temporary.path(), &script).wait();
+        follow(&refusals(&crashed.stderr, temporary.path())[0][1]);
+        assert_eq!(counts(&run_again(&crashed.stderr).stdout), ["1"]);
+    }
+}
+
+#[test]
+fn a_world_that_stored_nothing_in_a_folder_is_not_given_what_another_has_stored_there_since() {
+    let folder = tempdir().unwrap();
+    let join = |world, launch| {
+        join_in(folder.path(), "crash", &[("COSCATTER_WORLD", world), ("COSCATTER_KEY", launch)]).wait()
+    };
+    join("first", "1");
+    std::fs::remove_dir_all(folder.path().join("rank-0")).unwrap();
+    assert_eq!(counts(&join("second", "2").stdout), ["1"]);
+    let refused = join("first", "3");
+    assert!(counts(&refused.stdout).is_empty() && refused.stderr.contains("several worlds"), "{refused:?}");
+    assert_eq!(counts(&join("second", "4").stdout), ["2"]);
 }
 
 #[test]
@@ -382,13 +409,17 @@ fn a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open() {
 }
 
 /// Joins as a world of one in the launcher's `folder`.
-fn join_in(folder: &Path, end: &str, settings: &[(&str, &str)]) -> Job {
+fn joining_in(folder: &Path, end: &str) -> Command {
     let mut command = Command::new(this_program());
     command
         .args(["--exact", "rank", "--ignored", "--nocapture"])
         .envs([("END", end), ("COSCATTER_KEY", "k")]);
-    command.envs([("COSCATTER_STORE", folder), (TEMPORARY_STORE, folder)]).envs(settings.iter().copied());
-    Job::start(&mut command)
+    command.envs([("COSCATTER_STORE", folder), (TEMPORARY_STORE, folder)]);
+    command
+}
+
+fn join_in(folder: &Path, end: &str, settings: &[(&str, &str)]) -> Job {
+    Job::start(joining_in(folder, end).envs(settings.iter().copied()))
 }
 
 #[test]
@@ -479,7 +510,7 @@ fn the_printed_command_resumes_a_job_during_which_the_launcher_was_installed_ane
     let folder = tempdir().unwrap();
     // By another process: a file that this one has open for writing could not be run while other tests fork.
     let script = r#"install "$0" coscatter; exec ./coscatter run -n 1 -- sh -c \
-        'cd $HOME; [ $END = close ] || install "$0" coscatter; "$1" --exact rank --ignored --nocapture' "$0" "$1""#;
+        '[ $END = close ] || install "$0" $HOME/coscatter; "$1" --exact rank --ignored --nocapture' "$0" "$1""#;
     let mut command = Command::new("sh");
     command.args(["-c", &script.replace("$HOME", folder.path().to_str().unwrap()), common::COSCATTER]);
     command.arg(this_program()).current_dir(&folder).env("TMPDIR", folder.path()).env("END", "crash");

@@ -10,12 +10,13 @@
 //! | one with fewer ranks than the launch | `STORE/size-N-by-rank-R`, laid out likewise, since the other ranks have no part in its close |
 //!
 //! In a later launch, a world gets the open folder if it has had it before, with that name and count. If the store has only
-//! ever had one world, any name will do, so a job resumes with other arguments too. Otherwise a world that has closed there
-//! gets a subfolder, and any other is refused until the user says which it is.
+//! ever had one world, a program with no script and no `COSCATTER_WORLD` resumes it with other arguments too. Otherwise a world
+//! that has closed there gets a subfolder, and any other is refused until the user says which it is.
 //! A copy that the user names keeps this layout.
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
+use crate::bootstrap::world_id::Joining;
 use crate::store::{self, Place};
 use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
@@ -45,8 +46,8 @@ pub(crate) struct StoreFolder {
 }
 
 impl StoreFolder {
-    /// `world` is a file name for the world's name and count, which ends in the count.
-    pub fn choose(config: &Config, key: &Key, world: &str) -> io::Result<StoreFolder> {
+    pub fn choose(config: &Config, key: &Key, joining: &Joining) -> io::Result<StoreFolder> {
+        let world = &joining.folder();
         let store = config.store.as_deref().ok_or_else(|| io::Error::other("no store is named"))?;
         let (own, part) = (format!("rank-{}", config.rank), part_of_launch(config).map(|it| store.join(it)));
         let Some(top) = config.launchers_folder() else {
@@ -62,14 +63,14 @@ impl StoreFolder {
         {
             return Err(io::Error::other(UNKNOWN_WORLD));
         }
-        if !series.claim(world)? {
+        if !series.claim(world, joining.may_be_renamed)? {
             let may_mean = |owner: String| config.restarts > 0 || name_of(&owner) == name_of(&used_by(world));
             if series.owner(series.closes).is_some_and(may_mean) && store::holds_unclosed_job(&series.open())
             {
                 return Err(io::Error::other(OTHER_WORLD));
             }
             series = Series::at(&root.join(world), config, key)?;
-            series.claim(world)?;
+            series.claim(world, joining.may_be_renamed)?;
         }
         let mut in_use = folders_between(top, &series.open());
         in_use.push(format!("../{}", series.launch));
@@ -162,15 +163,21 @@ impl Series {
     }
 
     /// Takes the open folder for `world`, unless it is another's. Of several ranks that try at once, one makes the link.
-    fn claim(&self, world: &str) -> io::Result<bool> {
+    fn claim(&self, world: &str, may_be_renamed: bool) -> io::Result<bool> {
         let file = used_by(world);
         if self.owner(self.closes).is_none() {
-            if !self.may_take(world)? {
+            if !self.may_take(world, may_be_renamed)? {
                 return Ok(false);
             }
             DirBuilder::new().recursive(true).mode(0o700).create(self.open())?;
             match symlink(&file, self.link(self.closes)) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                // A world that has stored nothing here must not come back for what this one stores.
+                Ok(()) if !store::holds_unclosed_job(&self.open()) => {
+                    for other in users(&self.open())?.iter().filter(|it| **it != file) {
+                        let _ = fs::remove_file(self.open().join(other));
+                    }
+                }
                 _ => {}
             }
         }
@@ -182,7 +189,7 @@ impl Series {
     }
 
     /// Whether `world` may have the open folder as an earlier launch has left it. Fails if only the user can know.
-    fn may_take(&self, world: &str) -> io::Result<bool> {
+    fn may_take(&self, world: &str, may_be_renamed: bool) -> io::Result<bool> {
         // In this order, since a peer that takes the folder meanwhile records its use before it stores anything.
         let (has_results, users) = (store::holds_unclosed_job(&self.open()), users(&self.open())?);
         let file = used_by(world);
@@ -196,9 +203,11 @@ impl Series {
             return Ok(false);
         }
         let has_had_one_world = self.closes == 0 && own_folders(&self.root).is_empty();
+        // Earlier releases recorded no names.
+        let is_that_world = has_had_one_world && (may_be_renamed || users.is_empty());
         let open = open_worlds(&self.root);
         // If a peer has made the launch's link meanwhile, that decides.
-        if has_had_one_world || open.is_empty() || self.owner(self.closes).is_some() {
+        if is_that_world || open.is_empty() || self.owner(self.closes).is_some() {
             return Ok(true);
         }
         Err(io::Error::other(self.how_to_say_which(world, &open)))
@@ -210,7 +219,7 @@ impl Series {
             shlex::try_quote(&path.to_string_lossy()).expect("a path cannot hold a NUL").into_owned()
         };
         let own = quoted(&self.root.join(world));
-        let mut text = "it has had several worlds, and none that is open had this one's name and count. Give this \
+        let mut text = "it may serve several worlds, and none that is open had this one's name and count. Give this \
             world the arguments or COSCATTER_WORLD that it had. Or say which it is, by one of the commands that this \
             error gives on each machine, and start again. The open worlds are in the order in which they began:"
             .to_owned();

@@ -38,6 +38,8 @@ pub(crate) struct Joining {
     pub id: WorldId,
     /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
     pub is_one_of_several: bool,
+    /// The launcher has started this very program, and its command is the world's name. So a new name may only mean more steps.
+    pub may_be_renamed: bool,
     /// The digest of the name, and the count among the worlds with this store.
     in_store: (u64, u32),
     /// Set it once the world has closed, before its caller hears of that.
@@ -50,8 +52,9 @@ impl Joining {
         let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
         let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
         let in_store = (name, count((ranks, &config.store), name, config.restarts).count);
+        let may_be_renamed = script.is_none() && config.world.is_none();
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
-            return Ok(Joining { in_store, ..Joining::default() });
+            return Ok(Joining { may_be_renamed, in_store, ..Joining::default() });
         };
         // Posts and the names of files are open to others, who must not be able to try out guesses.
         let keyed = |value: &dyn Debug| first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]));
@@ -76,7 +79,7 @@ impl Joining {
                 .ok_or_else(refusal)?;
         }
         let is_one_of_several = has_script || !counted.is_first;
-        Ok(Joining { id, is_one_of_several, in_store, is_closed: counted.is_closed })
+        Ok(Joining { id, is_one_of_several, may_be_renamed, in_store, is_closed: counted.is_closed })
     }
 
     /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.

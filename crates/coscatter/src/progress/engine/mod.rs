@@ -73,7 +73,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     // Seeds that are free are held while the store opens. A predecessor's are free once its lock is ours.
     let (folder, opened, found, beside) = if is_stored {
         let Opened { folder, store, found, beside } =
-            *opening::open(config, &settings, &key, joining.folder(), &mut held_seeds)?;
+            *opening::open(config, &settings, &key, joining, &mut held_seeds)?;
         (Some(folder), Some(store), found, beside)
     } else {
         (

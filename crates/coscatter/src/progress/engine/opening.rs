@@ -5,6 +5,7 @@
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::store_folder::StoreFolder;
+use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
@@ -27,23 +28,24 @@ pub(super) struct Opened {
     pub beside: Vec<OtherStore>,
 }
 
-/// `world` is as for [`StoreFolder::choose`]. `seeds` gets those that no stand-in has taken over.
+/// `seeds` gets those that no stand-in has taken over.
 ///
 /// The result is boxed, since each frame of the channel has room for copies of it, and the caller's stack may be small.
 pub(super) fn open(
     config: &Config,
     settings: &Settings,
     key: &Key,
-    world: String,
+    joining: &Joining,
     seeds: &mut HeldSeeds,
 ) -> Result<Box<Opened>> {
     *seeds = HeldSeeds::take(config.interface.as_deref(), &config.seeds);
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, its_key, subscriber) =
         (Box::new(config.clone()), key.clone(), tracing::dispatcher::get_default(Clone::clone));
+    let joining = Box::new(joining.clone());
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
-        let _ = report.send(threads::contain(|| open_here(&its, &its_key, &world)).flatten());
+        let _ = report.send(threads::contain(|| open_here(&its, &its_key, &joining)).flatten());
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
@@ -86,9 +88,9 @@ fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
     move |error| Error::from_io(format!("choosing a store in {}", root.display()), error)
 }
 
-fn open_here(config: &Config, key: &Key, world: &str) -> Result<Box<Opened>> {
+fn open_here(config: &Config, key: &Key, joining: &Joining) -> Result<Box<Opened>> {
     loop {
-        let folder = StoreFolder::choose(config, key, world).map_err(unchosen(config))?;
+        let folder = StoreFolder::choose(config, key, joining).map_err(unchosen(config))?;
         // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
         if config.resize {
             await_release(folder.place.path(), config.join_timeout / 2);
