@@ -8,6 +8,7 @@ The kill comes half-way between two checkpoints, where it costs what one at any 
 """
 
 import argparse
+import itertools
 import json
 import re
 import signal
@@ -18,21 +19,21 @@ from takeover import Job, send
 STEPS, EVERY, LOST_AFTER = 100, 20, 50
 
 
-def run(args: argparse.Namespace, victim: int | None) -> tuple[float, list[str]]:
-    """Gives the seconds from the launch to the end of the last step, and the digest."""
+def run(args: argparse.Namespace, victim: int | None) -> tuple[list[float], list[str]]:
+    """Gives the seconds of each tenth of the steps, from the launch on, and the digest."""
     storm = f"{args.built}/tidewater --width {args.width} --particles {args.particles} --steps {STEPS}"
     storm += f" --checkpoint-every {STEPS + 1 if victim is None else EVERY} --picture $TMPDIR/flood.png"
-    began, job = time.monotonic(), Job(args, storm)
-    if victim is not None:
-        job.wait(lambda: f"{LOST_AFTER} of" in job.text("log"))
-        send(victim, signal.SIGKILL)
-    job.wait(lambda: f"{STEPS} of" in job.text("log"))
-    seconds = time.monotonic() - began
+    times, job = [time.monotonic()], Job(args, storm)
+    while len(times) <= 10:
+        job.wait(lambda: f" {len(times) * STEPS // 10} of" in job.text("log"))
+        if victim is not None and len(times) * STEPS // 10 == LOST_AFTER:
+            send(victim, signal.SIGKILL)
+        times.append(time.monotonic())
     job.wait(lambda: "picture:" in job.text("out"))
     digest = re.findall(r"digest:? (\w{16})", job.text("out"))
     assert digest and job.text("log").count("taking over") == (victim is not None)
     job.end()
-    return seconds, digest
+    return [round(end - start, 2) for start, end in itertools.pairwise(times)], digest
 
 
 def main() -> None:
@@ -46,7 +47,7 @@ def main() -> None:
     args.program = f"{args.built}/coscatter"
     for host in args.hosts:
         (calm, expected), (struck, digest) = run(args, None), run(args, host)
-        result = {"calm_s": round(calm, 1), "struck_s": round(struck, 1), "speed": round(calm / struck, 3)}
+        result = {"calm_s": calm, "struck_s": struck, "speed": round(sum(calm) / sum(struck), 3)}
         print(f"kill:{host}", json.dumps(result | {"same_digest": digest == expected}), flush=True)
         if digest != expected:
             raise SystemExit(1)
