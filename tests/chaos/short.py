@@ -13,6 +13,7 @@ import checker
 import doctored_calls  # noqa: F401 (it adds to DOCTORS)
 import doctored_checkpoints
 import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
+import doctored_unstored
 import resizing
 from checker.history import History
 from checker.report import Report, summarise
@@ -38,6 +39,9 @@ SCENES = {
     18_000_000: (3, "disks stalled before a call"),
     19_000_000: (3, "stores of a copied job"),
     21_000_000: (12, "partitions with spares on both sides"),
+    22_000_001: (6, "unstored calls checked"),
+    23_000_000: (1, "drain until takeover"),
+    23_000_001: (1, "kill until takeover"),
 }
 # Cut off are rank 0, an owner with its partner, and half of the hosts. `resizing.py` deals all 31.
 PARTITIONS = [0b00001, 0b01010, 0b00111]
@@ -149,6 +153,7 @@ def main():
         tests = [testbeds.submit(keeps_its_promises, out, seed) for seed in CLEAN_SEEDS]
         tests += [testbeds.submit(doctored_records_are_caught, out)]
         tests += [testbeds.submit(doctored_records_are_caught, out, 13_000_001, doctored_checkpoints.DOCTORS)]
+        tests += [testbeds.submit(doctored_records_are_caught, out, 22_000_000, doctored_unstored.DOCTORS)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
         tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
         tests += [testbeds.submit(resizing.judge, out, it) for it in PARTITIONS]

@@ -95,6 +95,8 @@ def values_are_exact(history):
     for number, choices in verdicts.items():
         history.counts["blocks checked"] += len(blocks[number])
         history.counts["reads checked"] += len(reads[number])
+        calls = history.rounds[number].calls.values()
+        history.counts["accumulations checked"] += sum(it.made.get("accumulated", False) for it in calls)
         yield from min(choices, key=len)
 
 

@@ -16,7 +16,8 @@ def spares_take_only_what_they_may(history: History) -> Iterator[tuple[int, str]
         if taken != (lost if is_due else []):
             yield 28, f"spares started ranks {taken} after {fault}"
         elif is_due:
-            history.times[f"{fault['with spares']} until takeover"].append(fault["end"] - fault["struck"])
+            took = fault["end"] - (fault.get("struck") or fault["asked"])
+            history.times[f"{fault['with spares']} until takeover"].append(took)
 
 
 CHECKS = [spares_take_only_what_they_may]

@@ -13,7 +13,7 @@ from . import launcher, scenes, spares
 from .faults import Strike
 from .job import RECORDS, Broken, Job
 from .machines import Disk
-from .topologies import LAUNCHED, SPARES, topology_of
+from .topologies import DRAINS, LAUNCHED, SPARES, topology_of
 
 # For each kind: how often it comes, and whom it takes.
 KINDS = {
@@ -145,7 +145,7 @@ def main(client, folder, seed, seconds, *kinds):
     try:
         if topology in LAUNCHED:
             launcher.run(topology, int(seed), client, folder, float(seconds))
-        elif topology in SPARES:
+        elif topology in SPARES + DRAINS:
             spares.run(spares.Cluster(topology, int(seed), client, folder), float(seconds), kinds)
         else:
             direct(Job(topology, int(seed), client, folder), float(seconds), kinds)

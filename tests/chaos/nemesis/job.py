@@ -67,6 +67,7 @@ class Process(Follower):
         options |= {"curious": "true"} if topology.scenes else {}
         options |= {"forks": "true"} if topology.forks else {}
         options |= {"checkpoints": "true"} if topology.checkpoints else {}
+        options |= {"more-calls": "true"} if topology.more_calls else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def is_frozen(self):

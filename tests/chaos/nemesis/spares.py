@@ -1,4 +1,4 @@
-"""Jobs with a launcher on each machine, and spares. The nemesis only strikes and heals: it never starts a rank."""
+"""Jobs with a launcher on each machine, and spares or absorbers. The nemesis only strikes and heals: it never starts a rank."""
 
 from __future__ import annotations
 
@@ -40,10 +40,12 @@ class Launcher:
         topology = cluster.topology
         command = [*machine.enter, str(Path(cluster.client).with_name("coscatter")), "run", f"-n{self.each}"]
         command += [f"--nodes={len(topology.hosts)}", "--spare" if host is None else f"--node={host}"]
+        command += ["--absorb"] * topology.absorb
         command += [f"--store={SCRATCH / self.name}", "--", cluster.client, f"--records={self.folder}"]
         command += (
             f"--until=1e10 --seed={cluster.seed} --cells={topology.cells} --writes={topology.writes}".split()
         )
+        command += ["--checkpoints=true"] * topology.checkpoints + ["--more-calls=true"] * topology.more_calls
         self.folder.mkdir()
         with open(self.folder / "launcher.log", "w") as log:
             environment = os.environ | cluster.settings | {"COSCATTER_HOST": self.name}
@@ -84,7 +86,8 @@ class Cluster:
         self.dice, self.count = random.Random(seed), len(topology.hosts)
         self.hosts = Hosts([host for host, ranks in enumerate(topology.hosts) for _ in range(ranks)])
         self.sides = itertools.count(seed - FIRST_SPARE_SEED)
-        machines = [Machine(it, self.count + SPARES, topology.mbit) for it in range(self.count + SPARES)]
+        count = self.count + (0 if topology.absorb else SPARES)
+        machines = [Machine(it, count, topology.mbit) for it in range(count)]
         self.settings = {
             "COSCATTER_SEEDS": ",".join(f"{it.address}:7000" for it in machines[: SPARES + 1]),
             "COSCATTER_KEY": secrets.token_hex(32),
@@ -139,10 +142,12 @@ class Cluster:
             "begin": time.time(),
         }
         undo = strike(victims)
-        fault["struck"] = time.time()
+        # A drained host answers until it is replaced, so no refusal is due.
+        fault["asked" if kind == "drain" else "struck"] = time.time()
 
         def starts() -> list[float]:
-            return [it.latest["start"]["t"] for spare in spares for it in spare.processes() if it.latest]
+            processes = (it for launcher in self.launchers for it in launcher.processes() if it.latest)
+            return [start for it in processes if (start := it.latest["start"]["t"]) > fault["begin"]]
 
         if is_replaced := self.can_replace(hosts):
             self.wait(lambda: len(starts()) >= len(fault["ranks"]), f"no spare took over after {fault}")
@@ -163,9 +168,8 @@ class Cluster:
             self.wait(
                 lambda: all(it.child.poll() is not None for it in victims), "a replaced host did not end"
             )
-            self.launchers = [
-                Launcher(self, it.machine, None) if it in victims else it for it in self.launchers
-            ]
+            left = [it for it in self.launchers if not (self.topology.absorb and it in victims)]
+            self.launchers = [Launcher(self, it.machine, None) if it in victims else it for it in left]
         self.log({"struck": fault["begin"]} | fault | {"end": time.time()})
 
     def kill(self, count: int = 1) -> None:
@@ -183,6 +187,16 @@ class Cluster:
     def silence(self) -> None:
         host = self.dice.choice([0, self.dice.randrange(self.count)])
         self.suffer("silence", [host], lambda victims: [victims[0].machine.filter(**SILENCE)])
+
+    def drain(self) -> None:
+        def strike(victims: list[Launcher]) -> list[Any]:
+            line = [*self.dice.choice(self.launchers).machine.enter, str(Path(self.client).with_name("coscatter"))]
+            line += ["drain", victims[0].name, *self.dice.choice([[], ["--now"]])]
+            with open(victims[0].folder / "drain.log", "w") as log:
+                command = subprocess.Popen(line, env=os.environ | self.settings, stdout=log, stderr=log)
+            return [lambda: self.wait(lambda: command.poll() == 0, "the drain did not end well")]
+
+        self.suffer("drain", [self.dice.choice([0, self.dice.randrange(self.count)])], strike)
 
     def pause_with_partner(self) -> None:
         def strike(victims: list[Launcher]) -> list[Any]:
@@ -214,10 +228,11 @@ class Cluster:
 
 def run(cluster: Cluster, seconds: float, kinds: Sequence[str]) -> None:
     cluster.await_commit()
-    until, scenes = time.time() + seconds, [it for it in SCENES if it in kinds] or SCENES
+    scenes = list(cluster.topology.kinds or SCENES)
+    until, scenes = time.time() + seconds, [it for it in scenes if it in kinds] or scenes
     for scene in itertools.cycle([scenes[0], *cluster.dice.sample(scenes[1:], len(scenes) - 1)]):
         getattr(cluster, scene)()
-        if time.time() > until:
+        if time.time() > until or cluster.topology.absorb:
             break
     cluster.await_commit()
     cluster.wait(

@@ -20,6 +20,8 @@ class Topology:
     deadline: float = None  # of every call, read and close
     spread: bool = False  # most steps have no hot range, and memory is weighed
     checkpoints: bool = False  # some steps begin with one, and a thread keeps restoring
+    more_calls: bool = False  # halos, shared nodes, allreduce and accumulations
+    absorb: bool = False  # the hosts' launchers stand in for spares
     forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
 
@@ -227,6 +229,24 @@ RESTORES = [Topology("2x2-restores", (2, 2), **MOVING), Topology("4x2-restores",
 # Each host has a launcher, and spares take over those that are lost.
 FIRST_SPARE_SEED = 21_000_000
 SPARES = [Topology("6x2-spares", (2,) * 6, **LIGHT), Topology("6x1-spares", (1,) * 6, **LIGHT, keep=2)]
+# The usual faults, among halos, shared nodes, reductions and accumulations.
+FIRST_CALLS_SEED = 22_000_000
+CALLS = [
+    Topology("4x2-calls", (2,) * 4, more_calls=True),
+    Topology("uneven-calls-bare", (3, 1, 2), more_calls=True, durability="bare"),
+    Topology("3x1-calls-tight", (1, 1, 1), 80, 150_000, 150_000, budget="9MiB", more_calls=True),
+    Topology("one-host-calls", (6,), more_calls=True, checkpoints=True),
+    Topology("9x2-calls", (2,) * 9, **LIGHT, more_calls=True),
+]
+# Hosts are drained or absorbed. The checker knows one placement of the ranks, so a job ends once it has absorbed a host.
+FIRST_DRAIN_SEED = 23_000_000
+BUSY = {**LIGHT, "checkpoints": True, "more_calls": True}
+DRAINS = [
+    Topology("6x2-drains", (2,) * 6, **BUSY, kinds=("drain", "drain", "kill")),
+    Topology("5x2-kill-absorbed", (2,) * 5, **BUSY, kinds=("kill",), absorb=True),
+    Topology("4x3-drain-absorbed", (3,) * 4, **BUSY, kinds=("drain",), absorb=True),
+    Topology("6x1-silence-absorbed", (1,) * 6, **BUSY, kinds=("silence",), absorb=True),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -251,6 +271,8 @@ RANGES = {
     FIRST_STALL_SEED: STALLS,
     FIRST_RESTORE_SEED: RESTORES,
     FIRST_SPARE_SEED: SPARES,
+    FIRST_CALLS_SEED: CALLS,
+    FIRST_DRAIN_SEED: DRAINS,
 }
 
 

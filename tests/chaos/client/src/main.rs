@@ -9,6 +9,7 @@ mod reader;
 mod record;
 mod rounds;
 mod typed;
+mod unstored;
 mod watch;
 
 use anyhow::Result;
@@ -61,6 +62,9 @@ struct Args {
     /// Begin some steps with a checkpoint, and keep restoring from the last; the same on all ranks
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     checkpoints: bool,
+    /// Begin some steps with a call of a halo or an allreduce, and accumulate some scatters; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    more_calls: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,

@@ -8,8 +8,9 @@ use crate::mistakes::{self, Kind};
 use crate::patterns::Patterns;
 use crate::record::{both, describe, now};
 use crate::typed::{self, Call, Outcome, Waiter};
+use crate::unstored::{Attempt, GridHalo};
 use crate::{Client, checkpoints, reader, watch};
-use chaos_workload::{Dice, Grid, Step};
+use chaos_workload::{Dice, Grid, Step, Unstored, Update};
 use coscatter::{Error, Fault, Field, Result, Round};
 use serde_json::{Value, json};
 use std::collections::VecDeque;
@@ -30,6 +31,9 @@ struct Rounds<'a> {
     gathers: u64,
     /// The last step whose checkpoint has gone through since the last failure.
     saved_step: u64,
+    /// The same for a step's unstored call.
+    updated_step: u64,
+    halo: GridHalo,
     /// A round up to this one has lost a block, so no checkpoint can name it.
     lost_until: u64,
     retrying: bool,
@@ -47,6 +51,8 @@ pub fn run(client: &Client) -> Result<()> {
         round: client.world.status()?.decided.0,
         gathers: 0,
         saved_step: 0,
+        updated_step: 0,
+        halo: GridHalo::default(),
         lost_until: 0,
         retrying: false,
         open: VecDeque::new(),
@@ -71,6 +77,14 @@ pub fn run(client: &Client) -> Result<()> {
             }
             continue;
         }
+        if let Some(call) = rounds.unstored_call() {
+            if rounds.open.is_empty() {
+                rounds.update(&call)?
+            } else {
+                rounds.wait_for_oldest()?
+            }
+            continue;
+        }
         let (due, ordered) = (rounds.due(), callback::order(client).exists());
         let behind = due == Some(Kind::Gather) && !over && rounds.may_gather_behind();
         if let Some(kind) = due.filter(|_| rounds.open.is_empty() || behind) {
@@ -86,7 +100,11 @@ pub fn run(client: &Client) -> Result<()> {
         if rounds.open.is_empty() {
             rounds.call(Kind::Begin)?;
         }
-        while rounds.open.len() < depth && rounds.due().is_none() && !rounds.must_checkpoint() {
+        while rounds.open.len() < depth
+            && rounds.due().is_none()
+            && !rounds.must_checkpoint()
+            && rounds.unstored_call().is_none()
+        {
             rounds.call(Kind::Begin)?;
         }
         rounds.wait_for_oldest()?;
@@ -183,6 +201,9 @@ impl Rounds<'_> {
             input,
             json!({"call": id, "owns": owns, "bytes": bytes, "on demand": kind == Kind::OnDemand}),
         );
+        let accumulates =
+            client.args.more_calls && kind == Kind::Scatter && bad.is_none() && step.pattern.is_none();
+        let input = both(input, json!({"accumulated": accumulates}));
         let gather = salt.map(|salt| json!({"salt": salt, "as": self.round}));
         client.record.put("call", both(input, gather.unwrap_or_default()));
         // Now and then one rank gathers without the pattern, or makes it anew.
@@ -198,7 +219,11 @@ impl Rounds<'_> {
             Kind::Scatter => {
                 // One that is made by mistake, in a gather's place, may be behind open rounds as that would be.
                 let deadline = self.start_waiting(id, self.open.is_empty());
-                let outcome = call.scatter(&client.world, pattern.as_ref(), deadline);
+                let outcome = if accumulates {
+                    call.accumulate(&client.world, self.dice.pick(&[1, 100, 100_000]), deadline)
+                } else {
+                    call.scatter(&client.world, pattern.as_ref(), deadline)
+                };
                 self.note_pattern(slot, outcome.is_ok());
                 // If it was cancelled, this caller has been given the failure, and must go back to the failed step.
                 self.wait_for_all()?;
@@ -240,6 +265,62 @@ impl Rounds<'_> {
         let deadline = self.start_waiting(self.calls, true);
         let saved = client.world.checkpoint_bytes(number, &rounds, &bytes, 8, deadline);
         self.hear_gather(saved.map(drop), json!({}))
+    }
+
+    fn unstored_call(&self) -> Option<Unstored> {
+        let is_due = self.client.args.more_calls && self.updated_step != self.next_step();
+        is_due.then(|| Unstored::new(self.client.job, self.next_step()))?
+    }
+
+    fn update(&mut self, call: &Unstored) -> Result<()> {
+        let (client, step, salt) = (self.client, self.next_step(), self.dice.below(1 << 48));
+        self.updated_step = step;
+        let halo = match call.update {
+            Update::HaloCombine | Update::HaloFill => Some(self.halo.get(client, call)?),
+            Update::ShortAllreduce | Update::LongAllreduce => None,
+            Update::Shared => {
+                let ids =
+                    Vec::from_iter(call.places(client.world.rank() as u64).iter().filter_map(|it| it.node));
+                self.announce(3, json!({}));
+                self.note_wait(self.calls + 1, None);
+                match client.world.shared(&ids) {
+                    Ok(halo) => self.hear_rounds(3, Ok(json!({}))).map(|()| Some(halo))?,
+                    Err(error) => return self.hear_rounds(3, Err(error)),
+                }
+            }
+        };
+        let (rounds, id) = (1 + u64::from(call.update == Update::LongAllreduce), self.calls + 1);
+        self.announce(rounds, json!({"update": call.update, "array": salt}));
+        let deadline = self.start_waiting(id, rounds == 1);
+        let updated = Attempt { client, call, id, step, salt, deadline }.make(halo.as_ref());
+        self.hear_rounds(rounds, updated.map(|digest| json!({"array": digest})))
+    }
+
+    /// Records a call for each of the next `rounds`, which the library makes in one. The last has these `fields`.
+    fn announce(&self, rounds: u64, fields: Value) {
+        let step = self.next_step();
+        for nth in 1..=rounds {
+            let hot = Step::new(self.client.job, step).hot_owner;
+            let made = json!({"call": self.calls + nth, "step": step, "as": self.round + nth, "hot": hot});
+            self.client.record.put("call", if nth == rounds { both(made, fields.clone()) } else { made });
+        }
+    }
+
+    /// Of those, any before a round that has failed went through, and any after it were never made.
+    fn hear_rounds(&mut self, rounds: u64, ended: Result<Value>) -> Result<()> {
+        let last_call = self.calls + rounds;
+        let last = match ended {
+            Ok(_) => u64::MAX,
+            Err(Error::Failed { round, .. }) => round.0,
+            Err(_) => 0,
+        };
+        (self.calls, self.round) = (self.calls + 1, self.round + 1);
+        while self.calls < last_call && self.round < last {
+            self.hear_gather(Ok(()), json!({}))?;
+            (self.calls, self.round) = (self.calls + 1, self.round + 1);
+        }
+        let got = ended.as_ref().cloned().unwrap_or_default();
+        self.hear_gather(ended.map(drop), got).map(|()| self.calls = last_call)
     }
 
     fn note_pattern(&self, slot: Option<usize>, committed: bool) {
@@ -405,6 +486,7 @@ impl Rounds<'_> {
         let Error::Failed { round, fault, .. } = error else { return Ok(()) };
         self.wait_for_all()?;
         (self.round, self.gathers, self.saved_step, self.retrying) = (round.0, 0, 0, true);
+        self.updated_step = 0;
         match fault {
             // Some rank's time is up. Following it spares the ranks a common clock.
             Fault::Mismatch { field: Field::Call, its, others, .. }

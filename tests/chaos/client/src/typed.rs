@@ -1,6 +1,6 @@
 //! Hides a round's type of values from the rest of the client.
 
-use chaos_workload::{self as workload, Step, Type, collect, digest};
+use chaos_workload::{self as workload, Grid, Step, Type, collect, digest};
 use coscatter::{Element, Layout, Op, Options, Order, Pattern, Result, Round, Scattered, Stats, World};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -94,16 +94,7 @@ pub struct Call {
 impl Call {
     /// With a `salt` it is a gather, from the block that this gives.
     pub fn new(step: &Step, tag: u64, rank: u64, variant: u64, salt: Option<u64>, apart: bool) -> Call {
-        let op = match step.op {
-            workload::Op::Sum => Op::Sum,
-            workload::Op::Max => Op::Max,
-            workload::Op::Min => Op::Min,
-            workload::Op::Or => Op::Or,
-            workload::Op::And => Op::And,
-            workload::Op::Xor => Op::Xor,
-            workload::Op::MinLoc => Op::MinLoc,
-            workload::Op::MaxLoc => Op::MaxLoc,
-        };
+        let op = op(step.op);
         let (cells, block) = (step.cells_of(rank, variant), step.blocks[rank as usize].clone());
         let (values, room) = match salt {
             Some(salt) => {
@@ -118,6 +109,11 @@ impl Call {
 
     pub fn scatter(self, world: &World, by: Option<&Pattern>, deadline: Option<Duration>) -> Outcome {
         by_type!(self.ty, scatter_as(self, world, by, deadline))
+    }
+
+    /// Adds the writes in parts of `each`.
+    pub fn accumulate(self, world: &World, each: usize, deadline: Option<Duration>) -> Outcome {
+        by_type!(self.ty, accumulate_as(self, world, each, deadline))
     }
 
     pub fn pattern(&self, world: &World) -> Result<Pattern> {
@@ -162,18 +158,33 @@ macro_rules! narrowly {
     };
 }
 
+pub fn op(op: workload::Op) -> Op {
+    match op {
+        workload::Op::Sum => Op::Sum,
+        workload::Op::Max => Op::Max,
+        workload::Op::Min => Op::Min,
+        workload::Op::Or => Op::Or,
+        workload::Op::And => Op::And,
+        workload::Op::Xor => Op::Xor,
+        workload::Op::MinLoc => Op::MinLoc,
+        workload::Op::MaxLoc => Op::MaxLoc,
+    }
+}
+
 pub fn open(world: &World, round: u64, step: &Step) -> Outcome {
     by_type!(step.ty, open_as(world, round, step))
 }
 
 /// A grid that is `transposed` holds its boxes in the other order.
+pub fn grid_layout(grid: &Grid, transposed: bool) -> Layout {
+    let order = if grid.fortran == transposed { Order::C } else { Order::Fortran };
+    let tiled = Layout::grid(&grid.shape, &grid.boxes, order);
+    tiled.expect("a step's boxes tile its grid").periodic(&grid.periodic)
+}
+
 pub fn layout(step: &Step, transposed: bool) -> Layout {
     let layout = match &step.grid {
-        Some(grid) => {
-            let order = if grid.fortran == transposed { Order::C } else { Order::Fortran };
-            let tiled = Layout::grid(&grid.shape, &grid.boxes, order);
-            tiled.expect("a step's boxes tile its grid").periodic(&grid.periodic)
-        }
+        Some(grid) => grid_layout(grid, transposed),
         None => Layout::ranges(step.blocks.iter().cloned()).expect("a step's blocks follow each other"),
     };
     layout.with_components(step.components)
@@ -191,6 +202,15 @@ fn scatter_as<T: Bits>(
         None => narrowly!(call, |it| world.scatter_with(&call.layout, call.op, &it, &values, options)),
     };
     Ok(Box::new(result?))
+}
+
+fn accumulate_as<T: Bits>(call: Call, world: &World, each: usize, deadline: Option<Duration>) -> Outcome {
+    let mut writes = world.accumulate(&call.layout, call.op, call.options::<T>(deadline))?;
+    let (indices, values) = (call.indices.chunks(each * call.layout.dimensions()), call.typed::<T>());
+    for (indices, values) in indices.zip(values.chunks(each * call.layout.components() as usize)) {
+        writes.add(indices, values)?;
+    }
+    Ok(Box::new(writes.finish()?))
 }
 
 fn begin_as<T: Bits>(call: Call, world: &World) -> Result<Waiter> {

@@ -3,10 +3,12 @@
 //! A value is carried as its bits in a `u64`, whatever its type.
 
 mod grid;
+mod unstored;
 
 pub use grid::Grid;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+pub use unstored::{Place, Unstored, Update};
 
 /// SplitMix64: small, and the same everywhere.
 pub struct Dice(u64);

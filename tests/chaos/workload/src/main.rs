@@ -2,9 +2,10 @@
 
 mod exact;
 
-use chaos_workload::{Job, Step, digest};
+use chaos_workload::{Job, Place, Step, Unstored, Update, digest};
 use serde::Deserialize;
 use serde_json::json;
+use std::collections::HashMap;
 
 #[derive(Deserialize)]
 struct Question {
@@ -17,6 +18,8 @@ struct Question {
     reads: Vec<u64>,
     /// For a gather: which block each rank gave.
     salts: Option<Vec<u64>>,
+    /// For the step's unstored call: which array each rank gave.
+    arrays: Option<Vec<u64>>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -29,6 +32,13 @@ fn main() -> anyhow::Result<()> {
             println!("{}", json!(Vec::from_iter((0..).zip(&question.variants).map(gathered))));
             continue;
         }
+        if let Some(salts) = &question.arrays {
+            println!(
+                "{}",
+                json!(Unstored::new(question.job, question.step).map(|call| update(&call, salts)))
+            );
+            continue;
+        }
         let array = combine(&step, &question.variants);
         let width = step.components as usize;
         let cell = |cell: u64| array[cell as usize * width..][..width].iter().copied();
@@ -38,6 +48,28 @@ fn main() -> anyhow::Result<()> {
         println!("{}", json!({"blocks": blocks, "reads": reads, "op": step.op, "type": step.ty}));
     }
     Ok(())
+}
+
+/// The digest of each rank's array after the call.
+fn update(call: &Unstored, salts: &[u64]) -> Vec<u64> {
+    let array = |(rank, &salt)| {
+        let places = call.places(rank);
+        Vec::from_iter(call.values(salt, places.len()).into_iter().zip(places))
+    };
+    let (arrays, is_fill) = (Vec::from_iter((0..).zip(salts).map(array)), call.update == Update::HaloFill);
+    let mut terms = HashMap::<u64, Vec<u64>>::new();
+    for &(value, Place { node, is_ghost }) in arrays.iter().flatten() {
+        node.filter(|_| !(is_fill && is_ghost)).inspect(|&node| terms.entry(node).or_default().push(value));
+    }
+    let after = |&(value, Place { node, is_ghost }): &(u64, Place)| match node
+        .filter(|_| is_ghost == is_fill)
+        .map(|node| &terms[&node][..])
+    {
+        None => value,
+        Some(&[only]) => only,
+        Some(all) => exact::combine(call.step.op, call.step.ty, all),
+    };
+    arrays.iter().map(|array| digest(array.iter().map(after))).collect()
 }
 
 fn combine(step: &Step, variants: &[u64]) -> Vec<u64> {

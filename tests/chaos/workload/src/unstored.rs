@@ -1,0 +1,101 @@
+//! Calls that update each rank's own array: those of halos and shared nodes, and `allreduce`.
+//!
+//! Each place of an array is a copy of some *node*, so one rule gives the answers of all.
+
+use crate::grid::{Cuboid, volume};
+use crate::{Dice, Grid, Job, Op, Step};
+use serde::Serialize;
+
+/// Which call it is.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Update {
+    HaloCombine,
+    HaloFill,
+    Shared,
+    ShortAllreduce,
+    LongAllreduce,
+}
+
+/// A place of a rank's array.
+#[derive(Clone, Copy)]
+pub struct Place {
+    /// None for a ghost that stands for no cell.
+    pub node: Option<u64>,
+    /// Whether it lies outside the rank's box.
+    pub is_ghost: bool,
+}
+
+/// The unstored call with which a step begins.
+pub struct Unstored {
+    /// Its type and operation are the call's.
+    pub step: Step,
+    /// Its kind.
+    pub update: Update,
+    /// A halo's grid.
+    pub grid: Grid,
+    /// Calls that agree in this have the same grid and ghosts.
+    pub grid_key: u64,
+    /// Its layers of ghosts along each axis.
+    pub ghosts: Vec<u64>,
+}
+
+impl Unstored {
+    /// That of the step of this number. Every other step has one.
+    pub fn new(job: Job, number: u64) -> Option<Unstored> {
+        use Update::{HaloCombine, HaloFill, LongAllreduce, Shared, ShortAllreduce};
+        let update = [HaloCombine, Shared, ShortAllreduce, HaloFill, LongAllreduce][number as usize / 2 % 5];
+        (number % 2 == 1).then(|| {
+            let grid_key = number / 32;
+            let (mut step, mut dice) = (Step::new(job, number), Dice::new(&[job.seed, grid_key, 4]));
+            step.op = if step.op.takes_pairs() { Op::Sum } else { step.op };
+            let grid = Grid::new(&mut dice, job.ranks as usize, job.cells / 4, 0);
+            let ghosts = grid.shape.iter().map(|_| dice.pick(&[0, 1, 1, 2, 2])).collect();
+            Unstored { step, update, grid, grid_key, ghosts }
+        })
+    }
+
+    /// A rank's array, in its order.
+    pub fn places(&self, rank: u64) -> Vec<Place> {
+        let (Step { job, number, .. }, own) =
+            (&self.step, |node| Place { node: Some(node), is_ghost: false });
+        match self.update {
+            Update::ShortAllreduce => (0..3).map(own).collect(),
+            Update::LongAllreduce => (0..2000).map(own).collect(),
+            Update::Shared => {
+                let mut dice = Dice::new(&[job.seed, *number, rank, 5]);
+                let count = if dice.one_in(8) { 0 } else { dice.below(job.writes / 4) };
+                let id = |_| Dice::new(&[dice.below(job.ranks * job.writes / 16)]).bits();
+                (0..count).map(id).map(own).collect()
+            }
+            Update::HaloCombine | Update::HaloFill => self.padded(&self.grid.boxes[rank as usize]),
+        }
+    }
+
+    fn padded(&self, own: &Cuboid) -> Vec<Place> {
+        let Grid { shape, fortran, periodic, .. } = &self.grid;
+        let extent = |axis: usize| own[axis].end - own[axis].start + 2 * self.ghosts[axis];
+        let place = |mut at: u64| {
+            let (mut node, mut is_ghost) = ((volume(own) > 0).then_some(0), false);
+            for turn in 0..shape.len() {
+                let axis = if *fortran { turn } else { shape.len() - 1 - turn };
+                let index = (own[axis].start + at % extent(axis)) as i64 - self.ghosts[axis] as i64;
+                let wrapped = index.rem_euclid(shape[axis] as i64);
+                node = node
+                    .filter(|_| periodic[axis] || wrapped == index)
+                    .map(|it| it * shape[axis] + wrapped as u64);
+                is_ghost |= index < 0 || !own[axis].contains(&(index as u64));
+                at /= extent(axis);
+            }
+            Place { node, is_ghost }
+        };
+        (0..(0..shape.len()).map(extent).product()).map(place).collect()
+    }
+
+    /// What an array of `count` places holds before the call. Each call has a `salt` of its own.
+    pub fn values(&self, salt: u64, count: usize) -> Vec<u64> {
+        let mut dice = Dice::new(&[salt]);
+        (0..count).map(|_| self.step.value(&mut dice)).collect()
+    }
+}
