@@ -19,3 +19,10 @@ Every host may be an absorber. With a spare's four offers a second to five voter
 - **A vacancy is filled when its first rank has another store.** For a lost host no epoch begins before all ranks are back. A drained host's old ranks still answer, so the first run began two epochs, and the drain ended after the first.
 - **The old ranks notice.** One saw only silence, and would have waited for the whole timeout. The voters now tell them.
 - **It is enough that the leader holds rounds back.** When rank 0's host was drained, the new rank 0 led, and knew of no checkpoint that was waited for. The job made 28 steps while its other rank started, and repeated them. Now every voter holds a partly moved job, and the command tells new voters.
+- **A partly moved host is only a passing state.** If the spare ended just then, the host counted as two, and each needed a spare. Now a voter with a lease answers no roll that has successors for only some of its ranks.
+  A barrier in the spare's launcher would have left a window, and merging small hosts for a spare would have changed what spares take. Neither was built. Absorbers' shares can still join apart.
+- **A drain may end with its command.** Once ranks were granted, the job went on, and then repeated those steps. A lease now keeps the drain on.
+- **A holder that has restarted answers like any other.** Only if rank 0 has called the roll, which opens the channels. With rank 0 away, the leader now asks the seeds where it is, and polls it by post.
+  Letting the leader call a roll was not built: it would give fencing a second author.
+- **An absorber needs only one lease at a time.** No share joins until all are taken. If a second host was missed once each absorber had a share of the first, the job waited for ever.
+  The first 200 seeds of `--fault-mix drains --checkpoints` showed that twice. A machine now offers again under a new name, and is passed over while the others have room.
