@@ -7,7 +7,9 @@ from .history import History
 
 def arrays_are_exact(history: History) -> Iterator[tuple[int, str]]:
     """Every call has an array of its own, so a value from any other call or try shows."""
-    whole = [it for it in history.gathers if sum("array" in c.made for c in it.calls.values()) == history.size]
+    whole = [
+        it for it in history.gathers if sum("array" in c.made for c in it.calls.values()) == history.size
+    ]
     questions = [
         {"job": history.job, "step": it.tag, "variants": []}
         | {"arrays": [it.calls[rank].made["array"] for rank in range(history.size)]}

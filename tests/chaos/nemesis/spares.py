@@ -190,7 +190,10 @@ class Cluster:
 
     def drain(self) -> None:
         def strike(victims: list[Launcher]) -> list[Any]:
-            line = [*self.dice.choice(self.launchers).machine.enter, str(Path(self.client).with_name("coscatter"))]
+            line = [
+                *self.dice.choice(self.launchers).machine.enter,
+                str(Path(self.client).with_name("coscatter")),
+            ]
             line += ["drain", victims[0].name, *self.dice.choice([[], ["--now"]])]
             with open(victims[0].folder / "drain.log", "w") as log:
                 command = subprocess.Popen(line, env=os.environ | self.settings, stdout=log, stderr=log)
