@@ -82,7 +82,7 @@ pub struct Config {
     pub join_timeout: Duration,
     /// `COSCATTER_DEADLINE`: the deadline of calls that give none. Default: none.
     // Off, since a call that meets it is in doubt, and the program must then ask for its outcome. Set it to bound the wait
-    // for a rank that lives and never calls. No gain was measured, and it has no journal page: see docs/restart.md.
+    // for a rank that lives and never calls. No gain was measured, and it has no journal page: see docs/recovery.md.
     pub deadline: Option<Duration>,
     /// `COSCATTER_LOG`: what goes to stderr if the program has no `tracing` subscriber. Default: warnings.
     pub log: LevelFilter,
