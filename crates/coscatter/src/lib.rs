@@ -27,7 +27,7 @@
 //!   [`Durability::Bare`], they survive crashes and restarts.
 //! - **Bounded memory.** See [`World::memory_bound_bytes`]. Skew and stalled peers don't raise it.
 //!
-//! A [`World`] runs three threads, and up to two more. They block all signals, and it installs no
+//! A [`World`] runs two to five threads. They block all signals, and it installs no
 //! signal handlers. A forked child has none of its sockets and locks.
 
 mod api;
