@@ -21,6 +21,9 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
+/// The readers of a host may together be late with one in so many of a source's pages.
+const LATE_PAGES_RATIO: usize = 32;
+
 /// The order of buckets: by lap, and then by the schedule or from the next host on, so that each host is sending to a different one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Turn {
@@ -74,8 +77,8 @@ struct Feed {
     latest: Option<Handoff>,
     /// All its spans of the sweeps before this have been read.
     read_until: u32,
-    /// The spans that have been read, and that the source has not been told of.
-    unreturned: u32,
+    /// The spans that have been read, and that the source has not been told of, and their entries.
+    unreturned: (u32, usize),
 }
 
 impl Feed {
@@ -248,8 +251,9 @@ impl Inbox {
         let feed = &mut self.feeds[local_rank];
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
         let extent = rest.split_off((rest.len as usize).min(most) as u32);
+        feed.unreturned.1 += extent.len as usize;
         if rest.len == 0 {
-            feed.unreturned += 1;
+            feed.unreturned.0 += 1;
             self.has_read = true;
             self.advance(context, local_rank)?;
         }
@@ -337,16 +341,28 @@ impl Inboxes {
     }
 
     /// Tells the sources what has been read, unless they have no use for more pages or for more room.
-    pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
+    ///
+    /// Each message wakes a source. So while the aggregator `will_go_on` without any, it lets a few pages gather.
+    pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox, will_go_on: bool) {
         if self.0.each_mut().map(|inbox| std::mem::take(&mut inbox.has_read)) == [false; _] {
             return;
         }
+        let pool_entries = context.settings.job_config.pool_bytes(context.peers) / size_of::<Entry>();
+        let few = pool_entries / LATE_PAGES_RATIO / context.neighbours().len();
         for (local_rank, &source) in context.neighbours().iter().enumerate() {
+            let can_wait = |stage: Stage| {
+                let Feed { unreturned: (spans, entries), head, .. } = self[stage].feeds[local_rank];
+                spans == 0 || (stage == Stage::Gateway && head.is_some() && entries < few)
+            };
+            if will_go_on && Stage::ALL.into_iter().all(can_wait) {
+                self[Stage::Gateway].has_read = true;
+                continue;
+            }
             let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
                 if feeds[local_rank].has_ended(context) {
                     0
                 } else {
-                    std::mem::take(&mut feeds[local_rank].unreturned)
+                    std::mem::take(&mut feeds[local_rank].unreturned).0
                 }
             });
             if spans.iter().any(|&spans| spans > 0) {

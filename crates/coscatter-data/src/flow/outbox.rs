@@ -20,6 +20,10 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 /// A message with less than this waits for more, while more is being made.
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
+/// A slow link's full outbox takes no entries until one part in so many has left. They are then made while the cache is warm.
+const REFILL_RATIO: usize = 6;
+/// So much of it does not count for that: a small one has nothing to spare.
+const LEAST_FULL_BYTES: usize = 1 << 20;
 
 /// What a stream carries. Results go first, or they would pile up on a few links at the end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +109,7 @@ pub(crate) struct Outbox {
     /// By the queue of their kind.
     held_bytes: [usize; 5],
     limit_bytes: usize,
+    is_full: bool,
     result_limit_bytes: usize,
     /// See `Conditions`.
     pub near_unacked_bytes: usize,
@@ -143,6 +148,7 @@ impl Outbox {
             near: context.neighbours().to_vec(),
             held_bytes: [0; _],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.job_config.outbox_bytes() },
+            is_full: false,
             result_limit_bytes: context.result_limit_bytes(),
             near_unacked_bytes: 0,
             credit: Credit::new(context),
@@ -224,6 +230,7 @@ impl Outbox {
         debug_assert!(message.len() - before <= most_bytes);
         *cost += message.len() - before + surcharge;
         self.held_bytes[key.1.queue()] += message.len() - before;
+        self.is_full |= self.held_bytes[ENTRIES] >= self.limit_bytes;
         self.filling = if key.1 == Kind::Data { Some(key.0) } else { self.filling };
         let is_long = stream.messages[0].message.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
         if is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1 {
@@ -311,7 +318,7 @@ impl Outbox {
     }
 
     pub fn is_full(&self) -> bool {
-        self.held_bytes[ENTRIES] >= self.limit_bytes
+        self.is_full
     }
 
     /// Whether another bucket may be finished. Results need no credit, so the links alone make this room.
@@ -400,6 +407,8 @@ impl Outbox {
                 message[start - grant.len()..start].copy_from_slice(&grant);
             }
             self.held_bytes[kind.queue()] -= message.len() - start;
+            let spare_bytes = if is_fast { 0 } else { self.limit_bytes.saturating_sub(LEAST_FULL_BYTES) };
+            self.is_full &= self.held_bytes[ENTRIES] + spare_bytes / REFILL_RATIO >= self.limit_bytes;
             message.freeze()
         });
         self.offer_if_long(key);

@@ -124,6 +124,11 @@ impl Forwarder {
         self.neighbours.entry(from).or_default().is_asked = true;
     }
 
+    /// Whether any such rank still waits for its answer.
+    pub fn is_asked(&self) -> bool {
+        self.neighbours.values().any(|it| it.is_asked)
+    }
+
     /// The answer of a merger of this host.
     pub fn merged(&mut self, merger: Rank, bytes: u32, oldest: u32) {
         let neighbour = self.neighbours.entry(merger).or_default();

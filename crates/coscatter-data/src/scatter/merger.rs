@@ -4,6 +4,9 @@
 //! memory for their tables: pages that a source needs back, streamed records, and encoded ones, whose link is slow. Were
 //! those to wait, a source or a link would stand idle until the slowest host of all had caught up.
 //!
+//! Records that a gateway has forwarded hold no credit of a link's. On a slow one they gather until a gateway needs the room, since
+//! a table leaves the cache between two records, and each of those alone would fetch a third of it.
+//!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::owner::Owner;
@@ -115,6 +118,8 @@ pub(super) struct Merger {
     held_bytes: usize,
     /// The part of that in `waiting`.
     waiting_bytes: usize,
+    /// Whether it must add what it can of those, and not let more gather.
+    pub is_due: bool,
 }
 
 impl Open {
@@ -239,6 +244,8 @@ impl Merger {
             }
             self.held_bytes += bytes;
             self.waiting_bytes += bytes;
+            self.is_due |= !creditor.is_some_and(|it| context.is_near(it) && context.is_planned)
+                || self.waiting_bytes > context.forwarding_bytes();
             self.waiting.entry(queue).or_default().push_back(Delivery {
                 bucket,
                 header,
@@ -310,11 +317,12 @@ impl Merger {
         while effort < 2 * QUANTUM && !self.is_done(context) {
             let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
             let remote_end = if may_lead { band } else { next };
+            let has_oldest_sweep = self.has_oldest_sweep(context, tally, inbox)?;
+            self.is_due |= has_oldest_sweep;
             effort += 64
                 + if let Some(effort) = self.add_first(context, inbox, tools, [next; 2])? {
                     effort
-                } else if self.has_oldest_sweep(context, tally, inbox)? && tools.outbox.has_room_for_results()
-                {
+                } else if has_oldest_sweep && tools.outbox.has_room_for_results() {
                     self.finish(context, tools)?
                 } else if let Some(effort) = self.add_first(context, inbox, tools, [band, remote_end])? {
                     effort
@@ -322,6 +330,7 @@ impl Merger {
                     break;
                 };
         }
+        self.is_due &= !self.waiting.is_empty();
         Ok(effort > 0)
     }
 
@@ -340,6 +349,7 @@ impl Merger {
     ) -> Result<Option<usize>, ExchangeError> {
         let due = [(false, 0)..(false, context.lap(self.oldest).end), (true, 0)..(true, remote_end)];
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
+        let remote = remote.filter(|_| self.is_due);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
         if let Some((turn @ Turn { position, .. }, _)) = inbox.first(local_end, local_end) {

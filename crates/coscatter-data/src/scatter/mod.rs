@@ -298,6 +298,7 @@ impl Exchange {
         // Without a plan a round is a chain of messages, and merging fills the wait once this host's have left.
         let has_time = self.source.is_early && !worked && inboxes[Stage::Merger].has_heard_all();
         if (context.is_planned || has_time) && !self.source.has_own_tables() {
+            merger.is_due |= outbox.link.is_fast || forwarder.is_asked();
             let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
@@ -306,7 +307,8 @@ impl Exchange {
         if is_paused || !outbox.has_room_for_results() {
             outbox.flush();
         }
-        inboxes.give_back(context, outbox);
+        let will_go_on = !outbox.link.is_fast && (!is_paused || outbox.is_full());
+        inboxes.give_back(context, outbox, will_go_on);
         if worked {
             let stages = self.source.bytes()
                 + aggregator.bytes()

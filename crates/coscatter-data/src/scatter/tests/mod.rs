@@ -1,5 +1,6 @@
 //! Exchanges that hand each other their messages. Every run is checked against sums of integers.
 
+mod batches;
 mod gateways;
 pub(crate) mod harness;
 pub mod hostile;
