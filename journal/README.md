@@ -165,6 +165,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [check-of-changed-tests-after-resizing](check-of-changed-tests-after-resizing.md) | Did resizing, halos, the scan and the new throttle weaken any test or promise? |
 | [seeds-after-the-rules](seeds-after-the-rules.md) | Do the model check and 93,000 new seeds pass under the rules for worlds and stores? |
 | [build-times](build-times.md) | How is a release compiled, and which checks may run side by side? |
+| [packaging](packaging.md) | How does the wheel bring the command, and how does the build do without `protoc`? |
 | [other-launchers](other-launchers.md) | Which launcher has started a process, and when may it believe that it is alone? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [outside-check-of-the-rules](outside-check-of-the-rules.md) | Do the promises hold under load, at hundreds of ranks, through upgrades and restores, and is any weaker? |

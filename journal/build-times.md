@@ -126,3 +126,24 @@ More cores cannot beat a crate's longest test. In the run above, those were:
 Only smaller tests would bring the last two to 60 s.
 
 The bound's part for code has since grown to 7 MiB, for a shared library of 12.4 MB.
+
+## For the release of 0.2
+
+On 32 cores of an AMD EPYC, with the crates downloaded, at "Try each way to install outside the checkout".
+
+| | s | the aim of 60 s |
+|---|---|---|
+| clean release build of the library and the command | 59, 52, 54 | met |
+| the same of the whole workspace, once | 83 | missed: its 2,050 s of CPU alone fill 32 cores for 64 s |
+| a function added, then `cargo nextest run -p`: base, control, channel, core | 1, 2, 3, 3 | met |
+| coscatter | 60, of which 9 to compile | just met |
+| data | 94, of which 90 for one test | missed |
+
+The tests ran once, and that run was spoilt: its cores waited 178 s for the host's. The command's and the simulator's tests were not timed again, and still miss the aim.
+The crates are compiled after 30 s, and the rest of a release build is the thin LTO of each program.
+
+The data path's long test planned for three sizes of job in turn, and now does so on three threads. That was not timed on a quiet machine, and the largest size is most of the work.
+The wheel now shares the installation's build ([packaging](packaging.md)), and the Fortran module, which took 89 s on CI's longest path, is compiled beside the library.
+
+That run also failed `a_predecessor_that_is_slow_to_die_is_waited_for`. `/proc/locks` skips lines if locks are released between two reads of it: beside a thread that took and released 199 locks,
+up to 17 of 2,000 looks missed the dying holder, whose successor would then be refused. A look now reads the list up to eight times.

@@ -164,14 +164,15 @@ fn assert_level(
 }
 
 fn assert_level_at_all_sizes(density: Density, most_bytes: usize) {
-    for size in SIZES {
+    let check = |size| {
         let step = Step::new(Job::on(topology(size), 40_000_000), density, 1);
         assert_level(
             (&step.job, density, &step.summary),
             |plan, within| step.counts_within(plan, within),
             most_bytes,
         );
-    }
+    };
+    std::thread::scope(|scope| _ = SIZES.map(|size| scope.spawn(move || check(size))));
 }
 
 #[test]
