@@ -3,6 +3,8 @@
 use crate::plan::Lane;
 use coscatter_os::cpu::Simd;
 use std::ops::Range;
+#[cfg(target_arch = "x86_64")]
+use {bytemuck::cast, std::arch::x86_64::*};
 
 /// Moves the positions that lie in `window` to the front, lists the `places` that they had, and counts them.
 #[inline(always)]
@@ -31,32 +33,46 @@ pub(super) fn filter<L: Lane>(
     kept
 }
 
+/// For each choice of lanes, their numbers.
+#[cfg(target_arch = "x86_64")]
+pub(super) static CHOSEN: [[u8; 8]; 256] = {
+    let (mut chosen, mut at) = ([[0; 8]; 256], 0usize);
+    while at < 256 * 8 {
+        let (choice, lane) = (at / 8, at % 8);
+        chosen[choice][(choice % (1 << lane)).count_ones() as usize] = lane as u8;
+        at += 1;
+    }
+    chosen
+};
+
+/// A window's start and width. AVX2 compares only signed numbers, so both have their top bits flipped.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn bounds(window: &Range<u64>) -> [__m256i; 2] {
+    cast([[window.start as u32 ^ 1 << 31; 8], [(window.end - window.start) as u32 ^ 1 << 31; 8]])
+}
+
+/// A bit for each of the `positions` that lies within the [`bounds`], and the numbers of their lanes.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[inline]
+pub(super) fn choose(positions: __m256i, [start, width]: [__m256i; 2]) -> (usize, __m256i) {
+    let stays = _mm256_cmpgt_epi32(width, _mm256_sub_epi32(positions, start));
+    let choice = _mm256_movemask_ps(cast(stays)) as usize % 256;
+    (choice, _mm256_cvtepu8_epi32(cast([CHOSEN[choice], [0; 8]])))
+}
+
 /// [`filter`] for all whole groups of eight. Says how many it has read, and kept.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2,popcnt")]
 fn filter_eights(positions: &mut [u32], window: &Range<u64>, places: &mut [u32]) -> (usize, usize) {
-    use bytemuck::cast;
-    use std::arch::x86_64::*;
-    /// For each choice of lanes, their numbers.
-    static CHOSEN: [[u8; 8]; 256] = {
-        let (mut chosen, mut at) = ([[0; 8]; 256], 0usize);
-        while at < 256 * 8 {
-            let (choice, lane) = (at / 8, at % 8);
-            chosen[choice][(choice % (1 << lane)).count_ones() as usize] = lane as u8;
-            at += 1;
-        }
-        chosen
-    };
-    // AVX2 compares only signed numbers, so both sides have their top bits flipped.
-    let [start, width] = [window.start, window.end - window.start].map(|it| cast([it as u32 ^ 1 << 31; 8]));
     let (count, mut kept, mut first) = (positions.len().min(places.len()) / 8 * 8, 0, _mm256_setzero_si256());
+    let bounds = bounds(window);
     for at in (0..count).step_by(8) {
         // SAFETY: `kept <= at`, and both slices have eight items from `at` on.
         unsafe {
             let eight = _mm256_loadu_si256(positions.as_ptr().add(at).cast());
-            let stays = _mm256_cmpgt_epi32(width, _mm256_sub_epi32(eight, start));
-            let choice = _mm256_movemask_ps(cast(stays)) as usize % 256;
-            let lanes = _mm256_cvtepu8_epi32(cast([CHOSEN[choice], [0; 8]]));
+            let (choice, lanes) = choose(eight, bounds);
             let packed = _mm256_permutevar8x32_epi32(eight, lanes);
             _mm256_storeu_si256(positions.as_mut_ptr().add(kept).cast(), packed);
             _mm256_storeu_si256(places.as_mut_ptr().add(kept).cast(), _mm256_add_epi32(lanes, first));

@@ -41,7 +41,8 @@ pub(super) struct Onlookers<'a, 'b> {
 /// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
 #[repr(C, align(64))]
 pub(super) struct Batch {
-    cells: [u64; 2 * BATCH],
+    /// Or the values of a window, before they are widened.
+    cells: [u64; 3 * BATCH],
     positions: [u64; MOST_COMPONENTS],
     words: [u64; MOST_COMPONENTS],
     /// Where the entries that passed the filter were among the values read.
@@ -78,9 +79,13 @@ impl Batch {
         Onlookers { checksum, observer, outliers, sieve }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
-        // A sieve needs the same batches in every pass, whatever its window.
-        let is_long = window.is_some() && sieve.is_none();
-        let count = self.locate::<L>((writes, first), (tiling, is_long), checksum.as_deref_mut())?;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(window) = window.filter(|_| size_of::<L>() == 4 && observer.is_none() && sieve.is_none())
+            && let Some(count) = self.read_window((writes, first), (tiling, window), checksum.as_deref_mut())
+        {
+            return self.count_outliers(outliers).map(|()| count);
+        }
+        let count = self.locate::<L>((writes, first), tiling, checksum.as_deref_mut())?;
         let (cells, range) =
             (&cast_slice::<_, L>(&self.cells)[..count], first * components..(first + count) * components);
         let (values, positions) =
@@ -123,12 +128,35 @@ impl Batch {
         if places.is_some() {
             widen(values, places, words);
         }
+        self.count_outliers(outliers).map(|()| count)
+    }
+
+    #[inline(always)]
+    fn count_outliers(&self, outliers: &mut Option<(Exponents, &mut usize)>) -> Result<(), BadInput> {
         if let Some((scanned, left)) = outliers {
-            **left = left
-                .checked_sub(scanned.count_outliers(&words[self.left.clone()]))
-                .ok_or(BadInput::Changed)?;
+            let found = scanned.count_outliers(&self.words[self.left.clone()]);
+            **left = left.checked_sub(found).ok_or(BadInput::Changed)?;
         }
-        Ok(count)
+        Ok(())
+    }
+
+    /// [`read`](Self::read) in one loop, if the indices are flat and nobody needs the writes outside the `window`.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    fn read_window(
+        &mut self,
+        (writes, first): (&Writes, usize),
+        (tiling, window): (&Tiling, &Range<u64>),
+        checksum: Option<&mut Checksum>,
+    ) -> Option<usize> {
+        let begins_group = checksum.as_ref().is_none_or(|it| it.rest_of_group() == 0);
+        let flat = super::x86::Flat::of(writes, tiling).filter(|_| begins_group)?;
+        let some = first..tiling.layout().count(writes.cells).min(first + 32 * BATCH);
+        let to = (&mut cast_slice_mut(&mut self.positions)[..self.cells.len()], &mut self.cells[..]);
+        let (count, kept) = flat.read_window((some, window), checksum, to);
+        widen(same_type(writes.values, &self.cells), None, &mut self.words[..kept.next_multiple_of(32)]);
+        self.left = 0..kept;
+        Some(count).filter(|&count| count > 0)
     }
 
     /// Checks and hashes some writes from `first` on, and notes their cells and positions. Says how many.
@@ -136,7 +164,7 @@ impl Batch {
     fn locate<L: Lane>(
         &mut self,
         (writes, first): (&Writes, usize),
-        (tiling, is_long): (&Tiling, bool),
+        tiling: &Tiling,
         mut checksum: Option<&mut Checksum>,
     ) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
@@ -144,7 +172,7 @@ impl Batch {
         #[cfg(target_arch = "x86_64")]
         if let Some(flat) = super::x86::Flat::of(writes, tiling).filter(|_| size_of::<L>() == 4) {
             let odd = checksum.as_ref().map_or(0, |it| it.rest_of_group());
-            let most = if odd > 0 { 0 } else { count.min(if is_long { 4 * BATCH } else { 2 * BATCH }) };
+            let most = if odd > 0 { 0 } else { count.min(2 * BATCH) };
             let to = (&mut cast_slice_mut(&mut self.cells)[..most], cast_slice_mut(&mut self.positions));
             match flat.read(first, checksum.as_deref_mut(), to) {
                 0 if odd > 0 => count = count.min(odd),
@@ -220,6 +248,19 @@ fn part(values: Values, range: Range<usize>) -> Values {
         Values::I64(all) => of(all, range),
         Values::U32(all) => of(all, range),
         Values::U64(all) => of(all, range),
+    }
+}
+
+/// Some `bits`, as values of the type of the `others`.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn same_type<'a>(others: Values, bits: &'a [u64]) -> Values<'a> {
+    match others {
+        Values::F32(_) => Values::F32(cast_slice(bits)),
+        Values::F64(_) => Values::F64(cast_slice(bits)),
+        Values::I32(_) => Values::I32(cast_slice(bits)),
+        Values::U32(_) => Values::U32(cast_slice(bits)),
+        Values::I64(_) | Values::U64(_) => Values::U64(bits),
     }
 }
 

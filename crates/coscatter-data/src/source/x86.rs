@@ -1,15 +1,17 @@
-//! Checks, hashes and locates flat indices in one loop, where blocks are equal and a cell has one value.
+//! Checks, hashes, locates and filters flat indices in one loop, where blocks are equal and a cell has one value.
 //!
 //! It fetches a line of the input with every few instructions, so the work is done while the memory is read. Loops of
 //! their own fetch many lines at once, wait for them, and take twice as long.
 
 use super::checksum::Checksum;
 pub(super) use super::checksum::x86::GROUP;
+use super::filter::{self, CHOSEN};
 use crate::plan::Tiling;
 use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use coscatter_base::{Cells, Writes};
 use coscatter_os::cpu::{Simd, prefetch_far};
 use std::arch::x86_64::*;
+use std::ops::Range;
 
 const WRITES_AHEAD: usize = 768;
 
@@ -56,60 +58,77 @@ impl<'a> Flat<'a> {
         checksum: Option<&mut Checksum>,
         (cells, positions): (&mut [u32], &mut [u32]),
     ) -> usize {
-        let read = match self.columns.map(|(_, bytes)| bytes) {
-            [4, 0] => Self::read_groups::<4, 0>,
-            [4, 4] => Self::read_groups::<4, 4>,
-            [4, _] => Self::read_groups::<4, 8>,
-            [_, 0] => Self::read_groups::<8, 0>,
-            [_, 4] => Self::read_groups::<8, 4>,
-            [_, _] => Self::read_groups::<8, 8>,
-        };
-        // SAFETY: there is a `Flat` only where the processor has AVX2.
-        unsafe { read(self, first, checksum, cells, positions) }
+        let end = first + cells.len().min(positions.len());
+        self.read_into(first..end, checksum, All { cells, positions, count: 0 }).0
     }
 
-    #[target_feature(enable = "avx2")]
-    fn read_groups<const INDEX_BYTES: usize, const VALUE_BYTES: usize>(
+    /// Likewise, but keeps only the writes in a `window`, until another group might not fit. Also says how many it has kept.
+    ///
+    /// The `values` keep their width.
+    pub fn read_window(
         &self,
-        first: usize,
+        (writes, window): (Range<usize>, &Range<u64>),
+        checksum: Option<&mut Checksum>,
+        (positions, values): (&mut [u32], &mut [u64]),
+    ) -> (usize, usize) {
+        let (bounds, values) = (filter::bounds(window), &mut values[..positions.len()]);
+        self.read_into(writes, checksum, Window { bounds, positions, values, count: 0 })
+    }
+
+    fn read_into<S: Sink>(&self, writes: Range<usize>, checksum: Option<&mut Checksum>, sink: S) -> (usize, usize) {
+        let read = match self.columns.map(|(_, bytes)| bytes) {
+            [4, 0] => Self::read_groups::<4, 0, S>,
+            [4, 4] => Self::read_groups::<4, 4, S>,
+            [4, _] => Self::read_groups::<4, 8, S>,
+            [_, 0] => Self::read_groups::<8, 0, S>,
+            [_, 4] => Self::read_groups::<8, 4, S>,
+            [_, _] => Self::read_groups::<8, 8, S>,
+        };
+        // SAFETY: there is a `Flat` only where the processor has AVX2, and what comes with it.
+        unsafe { read(self, writes, checksum, sink) }
+    }
+
+    #[target_feature(enable = "avx2,bmi2,popcnt")]
+    fn read_groups<const INDEX_BYTES: usize, const VALUE_BYTES: usize, S: Sink>(
+        &self,
+        writes: Range<usize>,
         mut checksum: Option<&mut Checksum>,
-        cells: &mut [u32],
-        positions: &mut [u32],
-    ) -> usize {
-        let mut next = first;
-        for to in cells.as_chunks_mut().0.iter_mut().zip(positions.as_chunks_mut().0) {
-            // SAFETY: this function has AVX2.
+        mut sink: S,
+    ) -> (usize, usize) {
+        let (mut next, mut kept) = (writes.start, 0);
+        while next + GROUP <= writes.end && kept + GROUP <= sink.fill().end {
+            // SAFETY: this function has AVX2, and the sink has room.
             let is_sound = unsafe {
                 if let Some(checksum) = &mut checksum {
                     let mut lanes = checksum.begin_group();
                     let is_sound = self.read_group::<INDEX_BYTES, VALUE_BYTES>(
                         next,
-                        to,
+                        &mut sink,
                         #[inline(always)]
                         |column, words| lanes[column].add(words),
                     );
                     is_sound.then(|| checksum.end_group(lanes)).is_some()
                 } else {
-                    self.read_group::<INDEX_BYTES, VALUE_BYTES>(next, to, |_, _| {})
+                    self.read_group::<INDEX_BYTES, VALUE_BYTES>(next, &mut sink, |_, _| {})
                 }
             };
             if !is_sound {
                 break;
             }
-            next += GROUP;
+            (next, kept) = (next + GROUP, sink.fill().start);
         }
-        next - first
+        (next - writes.start, kept)
     }
 
     /// Gives `hash` the cells as column 0, and the values as column 1. False if any index is bad.
     ///
     /// # Safety
-    /// The processor has AVX2.
+    /// The processor has AVX2, and the `sink` has room for a group.
     #[inline(always)]
     unsafe fn read_group<const INDEX_BYTES: usize, const VALUE_BYTES: usize>(
         &self,
         first: usize,
-        (cells, positions): (&mut [u32; GROUP], &mut [u32; GROUP]),
+        sink: &mut impl Sink,
         mut hash: impl FnMut(usize, __m256i),
     ) -> bool {
         let indices = &self.columns[0].0[first * INDEX_BYTES..][..GROUP * INDEX_BYTES];
@@ -136,8 +155,10 @@ impl<'a> Flat<'a> {
                 let cell = _mm256_sub_epi32(index, all(self.first_index));
                 greatest = _mm256_max_epu32(greatest, cell);
                 hash(0, cell);
-                for nth in 0..VALUE_BYTES / 4 {
-                    hash(1, load(values, at * VALUE_BYTES / 4 + nth));
+                let mut eight = [all(0); 2];
+                for (nth, part) in eight[..VALUE_BYTES / 4].iter_mut().enumerate() {
+                    *part = load(values, at * VALUE_BYTES / 4 + nth);
+                    hash(1, *part);
                 }
                 let even = _mm256_shuffle_epi32::<0xf5>(_mm256_mul_epu32(cell, all(self.reciprocal)));
                 let odd = _mm256_mul_epu32(_mm256_shuffle_epi32::<0xf5>(cell), all(self.reciprocal));
@@ -148,11 +169,88 @@ impl<'a> Flat<'a> {
                     _mm256_mullo_epi32(tiles, all(self.ranks - 1)),
                     _mm256_sllv_epi32(owner, all(self.slot_bits)),
                 );
-                cells.as_chunks_mut::<8>().0[at] = cast(cell);
-                positions.as_chunks_mut::<8>().0[at] = cast(_mm256_add_epi32(before, offset));
+                sink.take::<VALUE_BYTES>(cell, _mm256_add_epi32(before, offset), eight);
             }
         }
         cast::<_, [u32; 8]>(greatest).into_iter().fold(0, u32::max) < self.cells
             && cast::<_, [u64; 4]>(highs).into_iter().fold(0, |all, it| all | it) >> 32 == 0
+    }
+}
+
+/// What becomes of the writes that have been located.
+trait Sink {
+    /// How many it holds, up to how many it can.
+    fn fill(&self) -> Range<usize>;
+
+    /// Takes eight writes.
+    ///
+    /// # Safety
+    /// The processor has AVX2, and there is room for all eight.
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, positions: __m256i, values: [__m256i; 2]);
+}
+
+struct All<'a> {
+    cells: &'a mut [u32],
+    positions: &'a mut [u32],
+    count: usize,
+}
+
+impl Sink for All<'_> {
+    #[inline(always)]
+    fn fill(&self) -> Range<usize> {
+        self.count..self.cells.len().min(self.positions.len())
+    }
+
+    #[inline(always)]
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, positions: __m256i, _: [__m256i; 2]) {
+        // SAFETY: the caller vouches for the instructions and the room.
+        unsafe {
+            _mm256_storeu_si256(self.cells.as_mut_ptr().add(self.count).cast(), cells);
+            _mm256_storeu_si256(self.positions.as_mut_ptr().add(self.count).cast(), positions);
+        }
+        self.count += 8;
+    }
+}
+
+struct Window<'a> {
+    bounds: [__m256i; 2],
+    positions: &'a mut [u32],
+    /// As many as positions.
+    values: &'a mut [u64],
+    count: usize,
+}
+
+/// For each choice of four lanes of 64 bits, the numbers of their halves.
+static CHOSEN_HALVES: [[u32; 8]; 16] = {
+    let (mut halves, mut at) = ([[0; 8]; 16], 0);
+    while at < 16 * 8 {
+        halves[at / 8][at % 8] = 2 * CHOSEN[at / 8][at % 8 / 2] as u32 + at as u32 % 2;
+        at += 1;
+    }
+    halves
+};
+
+impl Sink for Window<'_> {
+    #[inline(always)]
+    fn fill(&self) -> Range<usize> {
+        self.count..self.positions.len()
+    }
+
+    #[inline(always)]
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, _: __m256i, positions: __m256i, values: [__m256i; 2]) {
+        // SAFETY: the caller vouches for the instructions and the room.
+        unsafe {
+            let (choice, lanes) = filter::choose(positions, self.bounds);
+            let pack = |to: *mut u8, all, lanes| _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes));
+            pack(self.positions.as_mut_ptr().add(self.count).cast(), positions, lanes);
+            let to = self.values.as_mut_ptr().cast::<u8>().add(self.count * VALUE_BYTES);
+            if VALUE_BYTES == 4 {
+                pack(to, values[0], lanes);
+            } else if VALUE_BYTES == 8 {
+                pack(to, values[0], cast(CHOSEN_HALVES[choice % 16]));
+                pack(to.add(8 * (choice % 16).count_ones() as usize), values[1], cast(CHOSEN_HALVES[choice / 16]));
+            }
+            self.count += choice.count_ones() as usize;
+        }
     }
 }

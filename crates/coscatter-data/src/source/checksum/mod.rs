@@ -17,13 +17,13 @@ use coscatter_base::mix;
 /// The words that have keys of their own. More would take room in the first-level cache, and fewer are mixed more often.
 const BLOCK: usize = 128;
 
-/// For the cells and the values of the first NH, and then of the second.
+/// For the cells and the values of the first NH, and then of the second. An unused block spares the loops a test of the bounds.
 #[repr(align(64))]
-struct Keys([[u64; BLOCK]; 4]);
+struct Keys([[u64; BLOCK]; 5]);
 
 /// The outputs of SplitMix64.
 static KEYS: Keys = {
-    let (mut keys, mut nth) = ([[0; BLOCK]; 4], 0);
+    let (mut keys, mut nth) = ([[0; BLOCK]; 5], 0);
     while nth < 4 * BLOCK {
         keys[nth / BLOCK][nth % BLOCK] = mix((nth as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         nth += 1;

@@ -10,8 +10,9 @@ pub(in crate::source) const GROUP: usize = BLOCK;
 /// What one group adds to one stream.
 pub(in crate::source) struct Lanes {
     sums: [__m256i; 3],
-    keys: [&'static [[u64; 4]; BLOCK / 4]; 2],
-    /// In fours of words, from the start of the block.
+    /// Those of the first NH from the group's start on. The second's lie two blocks further.
+    keys: &'static [[u64; 4]; 3 * BLOCK / 4],
+    /// In fours of words.
     filled: usize,
 }
 
@@ -26,8 +27,8 @@ impl Checksum {
     pub(in crate::source) fn begin_group(&self) -> [Lanes; 2] {
         let of = |nth: usize| Lanes {
             sums: bytemuck::Zeroable::zeroed(),
-            keys: [bytemuck::cast_ref(&KEYS.0[nth]), bytemuck::cast_ref(&KEYS.0[2 + nth])],
-            filled: self.0[nth].filled / 4,
+            keys: KEYS.0.as_flattened()[nth * BLOCK + self.0[nth].filled % BLOCK..].as_chunks().0.first_chunk().expect("a block follows the keys"),
+            filled: 0,
         };
         [of(0), of(1)]
     }
@@ -39,8 +40,8 @@ impl Checksum {
             for (sum, [a, b, c, d]) in sums.iter_mut().zip(cast::<_, [[u64; 4]; 3]>(lanes.sums)) {
                 *sum = sum.wrapping_add(a.wrapping_add(c).wrapping_add(b.wrapping_add(d)));
             }
-            if 4 * lanes.filled > stream.filled {
-                stream.advance(sums, 4 * lanes.filled - stream.filled);
+            if lanes.filled > 0 {
+                stream.advance(sums, 4 * lanes.filled);
             }
         }
     }
@@ -51,7 +52,7 @@ impl Lanes {
     #[inline]
     pub fn add(&mut self, words: __m256i) {
         for nth in 0..2 {
-            let keyed = _mm256_add_epi64(words, cast(self.keys[nth][self.filled % (BLOCK / 4)]));
+            let keyed = _mm256_add_epi64(words, cast(self.keys[nth * BLOCK / 2 + self.filled]));
             let product = _mm256_mul_epu32(keyed, _mm256_shuffle_epi32::<0xf5>(keyed));
             self.sums[nth] = _mm256_add_epi64(self.sums[nth], product);
         }
