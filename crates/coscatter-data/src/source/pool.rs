@@ -243,6 +243,20 @@ impl Pool {
         }
     }
 
+    /// Its first entry.
+    pub fn as_ptr(&self) -> *mut Entry {
+        self.region.as_ptr().cast()
+    }
+
+    /// The cache line in which an entry begins, of a page that the source holds. A page is whole lines.
+    #[inline(always)]
+    pub fn line(&mut self, entry: u32) -> &mut [u8; 64] {
+        let line = entry as usize * size_of::<Entry>() / 64;
+        assert!(line < self.region.bytes() / 64);
+        // SAFETY: as in `entries`.
+        unsafe { &mut *self.region.as_ptr().cast::<[u8; 64]>().add(line) }
+    }
+
     /// Entries that the source holds.
     #[inline(always)]
     pub fn entries(&mut self, Extent { start, len }: Extent) -> &mut [Entry] {
