@@ -48,8 +48,11 @@ impl Exponents {
     #[inline(always)]
     pub fn count_outliers(&self, words: &[u64]) -> usize {
         // Most batches have none, which the exponents alone show in a third of the instructions.
-        let above = |word: &u64| ((word >> 32) as u32 & 0x7ff << 20).wrapping_sub(u32::from(self.least) << 20);
-        if words.iter().map(above).fold(0, u32::max) >> 20 < u32::from((self.greatest + 1).saturating_sub(self.least)) {
+        let above =
+            |word: &u64| ((word >> 32) as u32 & 0x7ff << 20).wrapping_sub(u32::from(self.least) << 20);
+        if words.iter().map(above).fold(0, u32::max) >> 20
+            < u32::from((self.greatest + 1).saturating_sub(self.least))
+        {
             return 0;
         }
         let [least, end, special] =

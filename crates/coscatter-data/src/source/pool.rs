@@ -131,6 +131,14 @@ impl Pool {
         let (len, leaf) = (self.page_entries(), number as usize / LEAF_PAGES);
         self.pages.resize_with(self.pages.len().max(leaf + 1), Leaf::default);
         self.pages[leaf].insert(number as usize, Page { live: len, lent: 0, link, arena: arena as u32 });
+        // A store that waits for memory holds up all later ones, so the next page's first lines and its account are fetched now.
+        let next = self.stripes.next_of(arena) as usize;
+        (0..2).for_each(|line| {
+            cpu::prefetch(self.as_ptr().wrapping_add(next << self.shift).cast::<[u8; 64]>(), line)
+        });
+        self.pages
+            .get(next / LEAF_PAGES)
+            .inspect(|it| cpu::prefetch(it.pages.as_ptr(), next.wrapping_sub(it.first)));
         Some(Extent { start: number << self.shift, len })
     }
 
@@ -246,15 +254,6 @@ impl Pool {
     /// Its first entry.
     pub fn as_ptr(&self) -> *mut Entry {
         self.region.as_ptr().cast()
-    }
-
-    /// The cache line in which an entry begins, of a page that the source holds. A page is whole lines.
-    #[inline(always)]
-    pub fn line(&mut self, entry: u32) -> &mut [u8; 64] {
-        let line = entry as usize * size_of::<Entry>() / 64;
-        assert!(line < self.region.bytes() / 64);
-        // SAFETY: as in `entries`.
-        unsafe { &mut *self.region.as_ptr().cast::<[u8; 64]>().add(line) }
     }
 
     /// Entries that the source holds.

@@ -1,8 +1,7 @@
 //! One-pass radix partitioning with software write-combining (Balkesen et al., ICDE 2013).
 //!
 //! Entries go to a small buffer for each tile. A full buffer is written to the tile's chain of pages as whole cache
-//! lines, which the processor need not read first. Of many buffers each is a single line, so that all stay in the cache.
-//! An entry may then end in the next line.
+//! lines, which the processor need not read first. If the buffers would not stay in the cache, entries go straight to the pages.
 //!
 //! Where tiles outnumber the buffers, partitions are *coarse*: each has several tiles of one sweep, and a write takes a
 //! second entry there, for its position. The `refiner` sorts them by tile.
@@ -21,25 +20,12 @@ pub(super) const BUFFER_ENTRIES: usize = 32;
 pub(super) const MOST_PARTITIONS: usize = 1 << 20;
 /// So many buffers stay in the second-level cache.
 const MOST_CACHED_BUFFERS: usize = 1024;
-const LINE_BYTES: usize = 64;
-/// So many entries leave a line short of full.
-const LINE_ENTRIES: u32 = (LINE_BYTES / size_of::<Entry>()) as u32;
-/// How many entries ahead such a line is fetched.
-const AHEAD: usize = 16;
 /// What a partition takes beside its pages.
 pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>() + size_of::<Chain>();
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Buffer([Entry; BUFFER_ENTRIES]);
-
-type Line = [u8; LINE_BYTES];
-
-/// Where the entry at a cursor begins in its line.
-#[inline(always)]
-fn line_offset(cursor: u32) -> usize {
-    cursor as usize * size_of::<Entry>() % LINE_BYTES
-}
 
 /// The pages of a partition. Each links to the end of the one before, and all but the last are full.
 struct Chain {
@@ -60,9 +46,8 @@ pub(super) struct Radix {
     /// No earlier partition has pages.
     first_filled: usize,
     pub buffers: Vec<Buffer>,
-    /// Whether they are cut into a [`Line`] for each partition.
-    has_lines: bool,
-    /// By partition: where its next entry goes. A page that it has yet to get counts from the end of the last.
+    is_buffered: bool,
+    /// By partition: where the last whole buffer in its pages ends, plus the entries since.
     ///
     /// So a full buffer finds its place in a line that is in the cache. Only a new page needs the chain.
     cursors: Vec<u32>,
@@ -84,7 +69,7 @@ impl Radix {
             coarseness,
             first_filled: 0,
             buffers,
-            has_lines: false,
+            is_buffered: true,
             cursors: Vec::new(),
             chains: Vec::new(),
             bypasses_cache,
@@ -99,8 +84,8 @@ impl Radix {
     pub fn begin(&mut self, sweeps: &Range<u32>, reader: impl Fn(u64) -> usize) {
         let partitions = sweeps.len() * self.sweep_partitions as usize;
         self.first_tile = u64::from(sweeps.start) * self.sweep_tiles;
-        self.has_lines = partitions > MOST_CACHED_BUFFERS && !self.is_coarse();
-        let buffers = partitions.div_ceil(if self.has_lines { size_of::<Buffer>() / LINE_BYTES } else { 1 });
+        self.is_buffered = partitions <= MOST_CACHED_BUFFERS || self.is_coarse();
+        let buffers = if self.is_buffered { partitions } else { 0 };
         self.buffers.reserve_exact(buffers.saturating_sub(self.buffers.len()));
         self.buffers.resize(self.buffers.len().max(buffers), Buffer::zeroed());
         self.cursors = vec![0; partitions];
@@ -142,7 +127,7 @@ impl Radix {
                 assert!(is_inside, "a position lies outside the window");
                 match least == greatest {
                     // SAFETY: that has just been checked.
-                    _ if self.has_lines => unsafe { self.scatter_to_lines(simd, pool, positions, words) },
+                    _ if !self.is_buffered => unsafe { self.scatter_to_pages(pool, positions, words) },
                     true => self.append(simd, pool, positions, words),
                     // SAFETY: likewise.
                     false => unsafe { self.scatter(simd, pool, positions, words) },
@@ -232,71 +217,30 @@ impl Radix {
         positions.len()
     }
 
-    /// [`put`](Self::put) where each buffer is one line.
+    /// [`put`](Self::put) without buffers. Each entry fetches the line after its own.
     ///
     /// # Safety
     /// The positions lie in the window.
     #[inline(always)]
-    unsafe fn scatter_to_lines<L: Lane>(
-        &mut self,
-        simd: Simd,
-        pool: &mut Pool,
-        positions: &[L],
-        words: &[u64],
-    ) -> usize {
-        let (mut at, mut has_page) = (0, false);
-        loop {
-            let rest = (&positions[at..], &words[at..]);
-            // SAFETY: the caller vouches for the positions.
-            at += unsafe {
-                match self.bypasses_cache {
-                    true => self.fill_lines(simd, pool, rest, has_page),
-                    false => self.fill_lines(Simd::Plain, pool, rest, has_page),
-                }
-            };
-            let Some(&position) = positions.get(at) else { return at };
-            let partition = ((position.into() >> self.shift) - self.first_tile) as usize;
-            let cursor = &mut self.cursors[partition];
-            let Some(start) = self.chains[partition].extend(pool, *cursor - LINE_ENTRIES) else { return at };
-            (*cursor, has_page) = (start + LINE_ENTRIES, true);
-        }
-    }
-
-    /// Its inner loop, which calls nothing and so keeps its registers. It stops at an entry that needs a page, unless that is the first and `has_page`.
-    ///
-    /// # Safety
-    /// The positions lie in the window.
-    #[inline(always)]
-    unsafe fn fill_lines<L: Lane>(
-        &mut self,
-        simd: Simd,
-        pool: &mut Pool,
-        (positions, words): (&[L], &[u64]),
-        has_page: bool,
-    ) -> usize {
-        let (shift, first_tile) = (self.shift & 31, self.first_tile as usize);
-        let tile = |position: L| (position.into() >> shift) as usize;
-        let cursors = self.cursors.as_mut_ptr().wrapping_sub(first_tile);
-        let lines = self.buffers.as_mut_ptr().cast::<Line>().wrapping_sub(first_tile);
+    unsafe fn scatter_to_pages<L: Lane>(&mut self, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
+        let (shift, words) = (self.shift & 31, &words[..positions.len()]);
+        let cursors = self.cursors.as_mut_ptr().wrapping_sub(self.first_tile as usize);
         let (mask, page_mask, pages) = ((1 << shift) - 1, pool.page_entries() - 1, pool.as_ptr());
-        for (at, (&position, &word)) in positions.iter().zip(&words[..positions.len()]).enumerate() {
-            positions.get(at + AHEAD).inspect(|&&later| prefetch(lines, tile(later)));
-            let (tile, slot) = (tile(position), (position.into() & mask) as u16);
-            // SAFETY: each tile of the window has a cursor and a line. Beyond its first line, a cursor lies in a page
-            // that the partition holds, and a page is whole lines.
+        for (at, (&position, word)) in positions.iter().zip(words).enumerate() {
+            let (tile, slot) = (position.into() >> shift, (position.into() & mask) as u16);
+            // SAFETY: each tile of the window has a cursor. Unless that is at the end of a page, it lies in one that the tile holds.
             unsafe {
-                let (cursor, line) = (cursors.wrapping_add(tile), lines.wrapping_add(tile));
-                let (place, offset) = (*cursor, line_offset(*cursor));
-                *cursor = place + 1;
-                if offset + size_of::<Entry>() < LINE_BYTES {
-                    line.byte_add(offset).cast::<Entry>().write(Entry { slot, word });
-                } else if place & page_mask != LINE_ENTRIES || (at == 0 && has_page) {
-                    let to = pages.add(place as usize).byte_sub(offset).cast();
-                    write_line(simd, (&mut *line, offset), (slot, word), &mut *to);
-                } else {
-                    *cursor = place;
-                    return at;
+                let cursor = cursors.wrapping_add(tile as usize);
+                let mut place = *cursor;
+                if place & page_mask == 0 {
+                    std::hint::cold_path();
+                    let chain = &mut self.chains[(tile - self.first_tile) as usize];
+                    let Some(start) = chain.extend(pool, place) else { return at };
+                    place = start;
                 }
+                *cursor = place + 1;
+                pages.add(place as usize).write(Entry { slot, word: *word });
+                prefetch(pages, place as usize + 64usize.div_ceil(size_of::<Entry>()));
             }
         }
         positions.len()
@@ -321,33 +265,15 @@ impl Radix {
     /// Empties the buffers into the pages, after the last entry. False if the pool ran out first.
     pub fn close(&mut self, pool: &mut Pool) -> bool {
         self.first_filled = 0;
-        (0..self.chains.len()).all(|partition| self.empty_buffer(pool, partition))
-    }
-
-    /// Whether a page has some of the entries since the last multiple of [`BUFFER_ENTRIES`], and so has room for the rest.
-    fn has_begun_page(&self, partition: usize) -> bool {
-        self.has_lines && self.cursors[partition] % BUFFER_ENTRIES as u32 > LINE_ENTRIES
-    }
-
-    /// False if that needs a page, and there is none. Otherwise its pages must be taken before more is put.
-    #[inline(always)]
-    fn empty_buffer(&mut self, pool: &mut Pool, partition: usize) -> bool {
-        let cursor = self.cursors[partition];
-        let len = cursor % BUFFER_ENTRIES as u32;
-        if len == 0 {
-            return true;
+        let buffers = if self.is_buffered { &self.buffers[..] } else { &[] };
+        for ((cursor, chain), Buffer(buffer)) in self.cursors.iter_mut().zip(&mut self.chains).zip(buffers) {
+            let len = *cursor % BUFFER_ENTRIES as u32;
+            if len > 0 {
+                let Some(start) = chain.extend(pool, *cursor - len) else { return false };
+                pool.entries(Extent { start, len }).copy_from_slice(&buffer[..len as usize]);
+                (*cursor, chain.tail) = (start, len);
+            }
         }
-        let stride = if self.has_lines { LINE_BYTES } else { size_of::<Buffer>() };
-        let (buffer, mut start) = (&bytemuck::cast_slice(&self.buffers)[partition * stride..], cursor - len);
-        let to = if self.has_begun_page(partition) {
-            &mut pool.line(cursor)[..line_offset(cursor)]
-        } else {
-            let Some(place) = self.chains[partition].extend(pool, start) else { return false };
-            start = place;
-            bytemuck::cast_slice_mut(pool.entries(Extent { start, len }))
-        };
-        to.copy_from_slice(&buffer[..to.len()]);
-        (self.cursors[partition], self.chains[partition].tail) = (start, len);
         true
     }
 
@@ -358,23 +284,19 @@ impl Radix {
 
     fn count(&self, pool: &Pool, partition: usize) -> usize {
         let (chain, cursor) = (&self.chains[partition], self.cursors[partition]);
-        let unused = match self.has_begun_page(partition) {
-            true => cursor.wrapping_neg() & (pool.page_entries() - 1),
-            false => chain.unused(pool, cursor).len,
-        };
-        (chain.room - unused) as usize
+        (chain.room - chain.unused(pool, cursor - self.buffered(partition)).len) as usize
+    }
+
+    /// The entries in a partition's buffer.
+    fn buffered(&self, partition: usize) -> u32 {
+        if self.is_buffered { self.cursors[partition] % BUFFER_ENTRIES as u32 } else { 0 }
     }
 
     /// Gives up the pages of the partitions from position `from` on, in order.
     pub fn take(&mut self, pool: &mut Pool, from: u64) -> Vec<Span> {
         let mut spans = Vec::new();
         for partition in self.partition(from)..self.chains.len() {
-            if self.has_begun_page(partition) {
-                self.empty_buffer(pool, partition);
-            }
-            let position = self.start(partition);
-            let from = (&mut *pool, &mut self.cursors[partition]);
-            self.chains[partition].take(from, usize::MAX, |extent| spans.push(Span { position, extent }));
+            self.take_of(partition, pool, usize::MAX, &mut spans);
         }
         spans
     }
@@ -388,9 +310,24 @@ impl Radix {
 
     /// Gives up some of its pages, with up to `most` writes.
     pub fn take_first(&mut self, pool: &mut Pool, most: usize, pages: &mut Vec<Span>) {
-        let position = self.start(self.first_filled);
-        let from = (pool, &mut self.cursors[self.first_filled]);
-        self.chains[self.first_filled].take(from, 2 * most, |extent| pages.push(Span { position, extent }));
+        self.take_of(self.first_filled, pool, 2 * most, pages);
+    }
+
+    /// Gives up a partition's pages, from the last, with up to `most` entries.
+    fn take_of(&mut self, partition: usize, pool: &mut Pool, mut most: usize, spans: &mut Vec<Span>) {
+        let (position, buffered) = (self.start(partition), self.buffered(partition));
+        let (chain, cursor) = (&mut self.chains[partition], &mut self.cursors[partition]);
+        let (page, unused @ Extent { start: mut end, .. }) =
+            (pool.page_entries(), chain.unused(pool, *cursor - buffered));
+        debug_assert!(most >= page as usize, "it gives up at least one page");
+        pool.release(unused);
+        while chain.room > 0 {
+            let start = (end - 1) & !(page - 1);
+            let Some(left) = most.checked_sub((end - start) as usize) else { break };
+            spans.push(Span { position, extent: Extent { start, len: end - start } });
+            (chain.room, end, most) = (chain.room - page, pool.link(start), left);
+        }
+        (*cursor, chain.tail) = (end + buffered, 0);
     }
 
     /// Ends the window at the sweep that begins at position `end`. The pages beyond it must have been taken.
@@ -411,25 +348,10 @@ impl Chain {
         pool.allocate(self.reader as usize, end).inspect(|page| self.room += page.len).map(|page| page.start)
     }
 
-    /// What is left of its last page.
-    fn unused(&self, pool: &Pool, cursor: u32) -> Extent {
-        let start = cursor - cursor % BUFFER_ENTRIES as u32 + self.tail;
+    /// What is left of its last page, if all but its tail lies before `end`.
+    fn unused(&self, pool: &Pool, end: u32) -> Extent {
+        let start = end + self.tail;
         Extent { start, len: start.wrapping_neg() & (pool.page_entries() - 1) }
-    }
-
-    /// Gives up pages, from the last, with up to `most` entries.
-    fn take(&mut self, (pool, cursor): (&mut Pool, &mut u32), mut most: usize, mut each: impl FnMut(Extent)) {
-        let (page, unused @ Extent { start: mut end, .. }) =
-            (pool.page_entries(), self.unused(pool, *cursor));
-        debug_assert!(most >= page as usize, "it gives up at least one page");
-        pool.release(unused);
-        while self.room > 0 {
-            let start = (end - 1) & !(page - 1);
-            let Some(left) = most.checked_sub((end - start) as usize) else { break };
-            each(Extent { start, len: end - start });
-            (self.room, end, most) = (self.room - page, pool.link(start), left);
-        }
-        (*cursor, self.tail) = (end + *cursor % BUFFER_ENTRIES as u32, 0);
     }
 }
 
@@ -451,32 +373,6 @@ fn write_lines(simd: Simd, Buffer(from): &Buffer, to: &mut [Entry], bypasses_cac
         (Simd::Avx2, true) => stream!(_mm256_stream_si256),
         _ => to.copy_from_slice(from),
     }
-}
-
-/// Fills a `line` from `offset` on with the start of an `entry`, writes it out, and begins it again with the rest.
-#[inline(always)]
-fn write_line(simd: Simd, (line, offset): (&mut Line, usize), (slot, word): (u16, u64), to: &mut Line) {
-    #[cfg(target_arch = "x86_64")]
-    if simd >= Simd::Avx2 {
-        use bytemuck::{cast, pod_read_unaligned};
-        use std::arch::x86_64::*;
-        /// The orders that move a vector's bytes up or down. Reading back what has just been stored would wait for all earlier stores.
-        static SLIDE: [[i8; 16]; 3] = [[-1; 16], [-1, -1, -1, -1, -1, -1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15], [-1; 16]];
-        let order = |from: usize| pod_read_unaligned(&bytemuck::bytes_of(&SLIDE)[from + 22 - offset..][..16]);
-        let ([first, _], [_, _, third, last]): ([__m256i; 2], [__m128i; 4]) = (cast(*line), cast(*line));
-        // The entry lies at the end of the vector.
-        let entry = cast([u64::from(slot) << 48, word]);
-        // SAFETY: the processor has `simd`, a pool's lines are aligned, and `finish_writing` comes before any other access.
-        return unsafe {
-            let last = _mm_blendv_epi8(_mm_shuffle_epi8(entry, order(48)), last, order(48));
-            _mm256_stream_si256(to.as_mut_ptr().cast(), first);
-            _mm256_stream_si256(to[32..].as_mut_ptr().cast(), _mm256_set_m128i(last, third));
-            line.as_chunks_mut::<16>().0[0] = cast(_mm_shuffle_epi8(entry, order(64)));
-        };
-    }
-    let (_, mut both) = (simd, [*line; 2]);
-    *bytemuck::from_bytes_mut(&mut both.as_flattened_mut()[offset..][..size_of::<Entry>()]) = Entry { slot, word };
-    [*to, *line] = both;
 }
 
 /// Orders the stores that bypass the cache, which no fence of the language does. It ends every quantum, too.

@@ -118,6 +118,11 @@ impl Stripes {
         may_steal.then(|| others.find_map(|other| Some((self.arenas[other].pop()?, other))))?
     }
 
+    /// The page that an arena is likely to give next.
+    pub fn next_of(&self, arena: usize) -> u32 {
+        self.arenas[arena].free.last().copied().unwrap_or(self.arenas[arena].fresh.start)
+    }
+
     /// Its own next stripe. Failing that, the pool grows until it has enough, and then the local rank with the most to spare gives one.
     fn unopened(&self, local_rank: usize) -> Option<usize> {
         let holders = &self.claims.holders;

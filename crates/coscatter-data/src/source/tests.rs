@@ -43,17 +43,21 @@ fn collect(tiling: &Tiling, radix: &mut Radix, pool: &mut Pool, found: &mut Vec<
 
 #[test]
 fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_keeps_running_out() {
-    check_passes::<u32>();
-    check_passes::<u64>();
+    // The window of the last has just too many tiles for buffers.
+    for ranks in [4, 341, 342] {
+        check_passes::<u32>(ranks);
+        check_passes::<u64>(ranks);
+    }
 }
 
-fn check_passes<L: Lane>() {
-    let tiling = Tiling::new(&Layout::blocks(5000, 4), SHIFT).unwrap();
+fn check_passes<L: Lane>(ranks: u64) {
+    let tiling = Tiling::new(&Layout::blocks(1250 * ranks, ranks as usize), SHIFT).unwrap();
     let (window, values) = (tiling.positions(&SWEEPS), Vec::from_iter(0..20_003u64));
-    let orders: [fn(u64) -> u64; 3] = [|n| mix(n) % 5000, |n| n / 5, |n| 300 + mix(n) % 64 / 63 * 2500];
-    let ways = Simd::ALL.into_iter().flat_map(|simd| [1, 3, 4].map(|partitions| (simd, partitions)));
+    let orders: [fn(u64) -> u64; 4] = [mix, |n| mix(n) % 5000, |n| n / 5, |n| 300 + mix(n) % 64 / 63 * 2500];
+    let ways = Simd::ALL.into_iter().flat_map(|simd| [1, 3, ranks].map(|partitions| (simd, partitions)));
     for ((simd, partitions), order) in ways.flat_map(|way| orders.map(|order| (way, order))) {
-        let (simd, cells) = (simd.min(Simd::best()), Vec::from_iter(values.iter().map(|&n| order(n))));
+        let (simd, cells) =
+            (simd.min(Simd::best()), Vec::from_iter(values.iter().map(|&n| order(n) % (1250 * ranks))));
         simd.force().unwrap();
         let writes = Writes { cells: Cells::U64(&cells), values: Values::U64(&values), first_index: 0 };
         let (mut radix, mut pool) = (Radix::new(Vec::new(), &tiling, partitions, true), pool(1024, 64));
@@ -106,23 +110,34 @@ fn a_short_index_is_refused_exactly_if_it_lies_outside_the_layout() {
 /// The entries and the checksum of some writes, which come in chunks of `chunk`.
 fn read_all(
     simd: Simd,
-    tiling: &Tiling,
+    (tiling, window): (&Tiling, Option<&std::ops::Range<u64>>),
     (cells, first_index): (&[u64], u64),
     widths: usize,
     chunk: usize,
 ) -> Result<(Vec<(u32, u64)>, Checksum), BadInput> {
     simd.force().unwrap();
     let (mut batch, mut found, mut checksum) = (Batch::new(), Vec::new(), Checksum::default());
-    for wide in cells.chunks(chunk) {
+    for (nth, wide) in cells.chunks(chunk).enumerate() {
         let (short, mut read) = (Vec::from_iter(wide.iter().map(|&cell| cell as u32)), 0);
         let [signed, long] =
             [Cells::I32(bytemuck::cast_slice(&short)), Cells::I64(bytemuck::cast_slice(wide))];
         let cells = [Cells::U32(&short), Cells::U64(wide), signed, long][widths % 4];
-        let writes =
-            Writes { cells, values: [Values::U32(&short), Values::U64(wide)][widths / 4], first_index };
+        // Some are NaNs.
+        let bits =
+            Vec::from_iter((0..wide.len()).map(|at| (nth * chunk + at) as u64).map(|n| mix(n) | mix(!n)));
+        let halves = Vec::from_iter(bits.iter().map(|&bits| bits as u32));
+        let values = [
+            Values::U32(&halves),
+            Values::I32(bytemuck::cast_slice(&halves)),
+            Values::F32(bytemuck::cast_slice(&halves)),
+            Values::U64(&bits),
+            Values::I64(bytemuck::cast_slice(&bits)),
+            Values::F64(bytemuck::cast_slice(&bits)),
+        ];
+        let writes = Writes { cells, values: values[widths / 4], first_index };
         while read < wide.len() {
             let onlookers = &mut Onlookers { checksum: Some(&mut checksum), ..Default::default() };
-            read += batch.read::<u32>((&writes, read), (simd, tiling, None), onlookers)?;
+            read += batch.read::<u32>((&writes, read), (simd, tiling, window), onlookers)?;
             batch.offer::<u32>(|positions, words| {
                 found.extend(positions.iter().copied().zip(words.iter().copied()));
                 words.len()
@@ -135,21 +150,24 @@ fn read_all(
 #[test]
 fn flat_indices_of_any_type_give_the_entries_the_checksum_and_the_errors_of_plain_code() {
     let layouts = [(7, 4), (5000, 3), (1 << 20, 4), (2_000_000_000, 2048), ((1 << 31) - 1, 7), (1 << 31, 1)];
-    for (nth, (cells, ranks)) in (0..16).flat_map(|nth| layouts.map(|layout| (nth, layout))) {
-        let (tiling, base) = (Tiling::new(&Layout::blocks(cells, ranks), 6).unwrap(), nth as u64 / 8);
+    for (nth, (cells, ranks)) in (0..144).flat_map(|nth| layouts.map(|layout| (nth, layout))) {
+        let (tiling, base) = (Tiling::new(&Layout::blocks(cells, ranks), 6).unwrap(), nth as u64 / 24 % 2);
+        let windows =
+            [0..tiling.sweeps(), tiling.sweeps() / 2..tiling.sweeps()].map(|it| tiling.positions(&it));
+        let how = (&tiling, windows.get(nth / 48));
         let near_an_end =
             |n: u64| (mix(n) % (ranks as u64 + 1) * cells.div_ceil(ranks as u64)).saturating_sub(n % 2);
         let sound = Vec::from_iter((0..1500).map(|n| near_an_end(n).min(cells - 1) + base));
         for edge in [base, base.wrapping_sub(1), cells + base, 1 << 31, (1 << 32) + 1, u64::MAX] {
             let mut all = sound.clone();
             all[700] = edge;
-            let expected = read_all(Simd::Plain, &tiling, (&all, base), nth % 8, 1500);
+            let expected = read_all(Simd::Plain, how, (&all, base), nth % 24, 1500);
             assert!(
-                read_all(Simd::best(), &tiling, (&all, base), nth % 8, 1500) == expected,
+                read_all(Simd::best(), how, (&all, base), nth % 24, 1500) == expected,
                 "{nth}, {cells}, {edge}"
             );
             assert!(
-                read_all(Simd::best(), &tiling, (&all, base), nth % 8, 601).ok() == expected.ok(),
+                read_all(Simd::best(), how, (&all, base), nth % 24, 601).ok() == expected.ok(),
                 "{nth}, {cells}"
             );
         }

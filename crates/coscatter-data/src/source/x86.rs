@@ -75,7 +75,12 @@ impl<'a> Flat<'a> {
         self.read_into(writes, checksum, Window { bounds, positions, values, count: 0 })
     }
 
-    fn read_into<S: Sink>(&self, writes: Range<usize>, checksum: Option<&mut Checksum>, sink: S) -> (usize, usize) {
+    fn read_into<S: Sink>(
+        &self,
+        writes: Range<usize>,
+        checksum: Option<&mut Checksum>,
+        sink: S,
+    ) -> (usize, usize) {
         let read = match self.columns.map(|(_, bytes)| bytes) {
             [4, 0] => Self::read_groups::<4, 0, S>,
             [4, 4] => Self::read_groups::<4, 4, S>,
@@ -186,7 +191,12 @@ trait Sink {
     ///
     /// # Safety
     /// The processor has AVX2, and there is room for all eight.
-    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, positions: __m256i, values: [__m256i; 2]);
+    unsafe fn take<const VALUE_BYTES: usize>(
+        &mut self,
+        cells: __m256i,
+        positions: __m256i,
+        values: [__m256i; 2],
+    );
 }
 
 struct All<'a> {
@@ -237,18 +247,29 @@ impl Sink for Window<'_> {
     }
 
     #[inline(always)]
-    unsafe fn take<const VALUE_BYTES: usize>(&mut self, _: __m256i, positions: __m256i, values: [__m256i; 2]) {
+    unsafe fn take<const VALUE_BYTES: usize>(
+        &mut self,
+        _: __m256i,
+        positions: __m256i,
+        values: [__m256i; 2],
+    ) {
         // SAFETY: the caller vouches for the instructions and the room.
         unsafe {
             let (choice, lanes) = filter::choose(positions, self.bounds);
-            let pack = |to: *mut u8, all, lanes| _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes));
+            let pack = |to: *mut u8, all, lanes| {
+                _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes))
+            };
             pack(self.positions.as_mut_ptr().add(self.count).cast(), positions, lanes);
             let to = self.values.as_mut_ptr().cast::<u8>().add(self.count * VALUE_BYTES);
             if VALUE_BYTES == 4 {
                 pack(to, values[0], lanes);
             } else if VALUE_BYTES == 8 {
                 pack(to, values[0], cast(CHOSEN_HALVES[choice % 16]));
-                pack(to.add(8 * (choice % 16).count_ones() as usize), values[1], cast(CHOSEN_HALVES[choice / 16]));
+                pack(
+                    to.add(8 * (choice % 16).count_ones() as usize),
+                    values[1],
+                    cast(CHOSEN_HALVES[choice / 16]),
+                );
             }
             self.count += choice.count_ones() as usize;
         }

@@ -27,7 +27,11 @@ impl Checksum {
     pub(in crate::source) fn begin_group(&self) -> [Lanes; 2] {
         let of = |nth: usize| Lanes {
             sums: bytemuck::Zeroable::zeroed(),
-            keys: KEYS.0.as_flattened()[nth * BLOCK + self.0[nth].filled % BLOCK..].as_chunks().0.first_chunk().expect("a block follows the keys"),
+            keys: KEYS.0.as_flattened()[nth * BLOCK + self.0[nth].filled % BLOCK..]
+                .as_chunks()
+                .0
+                .first_chunk()
+                .expect("a block follows the keys"),
             filled: 0,
         };
         [of(0), of(1)]
