@@ -10,24 +10,50 @@ use super::table::NoMemory;
 use super::touched::ones;
 use coscatter_os::cpu::{at_full_speed, prefetch_far};
 
+/// So many entries are five cache lines.
+const GROUP: usize = 32;
+
 impl Ranks {
-    /// Inserts the slots of up to eight entries. Gives a bit for each that the set had already.
+    /// Inserts the slots of up to a group of entries. Gives a bit for each that the set had already.
     #[inline(always)]
-    fn insert_all(&mut self, entries: &[Entry], mask: u16) -> u8 {
-        let mut flags = 0;
-        for (at, entry) in entries.iter().enumerate() {
-            flags |= u8::from(self.insert(entry.slot & mask)) << at;
-        }
-        flags
+    fn insert_all(&mut self, entries: &[Entry], mask: u16) -> u32 {
+        let flags =
+            entries.iter().fold(0, |flags, entry| 2 * flags + u32::from(self.insert(entry.slot & mask)));
+        flags.reverse_bits().unbounded_shr((GROUP - entries.len()) as u32)
     }
 
     /// Puts entries at the ranks of their slots, from the last to the first.
+    ///
+    /// # Safety
+    /// The set has their slots, and has been counted. `slots` and `words` are as long as that count.
     #[inline(always)]
-    fn place_all(&self, entries: &[Entry], mask: u16, (slots, words): (&mut [u32], &mut [u64])) {
+    unsafe fn place_all(&self, entries: &[Entry], mask: u16, (slots, words): (&mut [u32], &mut [u64])) {
         for &Entry { slot, word } in entries.iter().rev() {
             let rank = self.rank(slot & mask);
-            (slots[rank], words[rank]) = (u32::from(slot & mask), word);
+            // SAFETY: a member's rank is under the count.
+            unsafe {
+                (*slots.get_unchecked_mut(rank), *words.get_unchecked_mut(rank)) =
+                    ((slot & mask).into(), word)
+            };
         }
+    }
+}
+
+/// Fetches pages a few lines at a time, so that no loop waits for them.
+struct Fetcher<'a, P> {
+    lines: &'a [u8],
+    pages: P,
+}
+
+impl<'a, P: Iterator<Item = &'a [Entry]>> Fetcher<'a, P> {
+    #[inline(always)]
+    fn fetch(&mut self, lines: usize) {
+        if self.lines.is_empty() {
+            let Some(page) = self.pages.next() else { return };
+            self.lines = bytemuck::cast_slice(page);
+        }
+        (0..lines).for_each(|line| prefetch_far(self.lines.as_ptr(), 64 * line));
+        self.lines = &self.lines[self.lines.len().min(64 * lines)..];
     }
 }
 
@@ -38,7 +64,7 @@ pub(crate) struct Sorter {
     slots: usize,
     entries: Vec<Entry>,
     /// A bit for each entry that is not its slot's first.
-    repeats: Vec<u64>,
+    repeats: Vec<u32>,
     sorted: Run,
     /// How many of its main entries and its extras have been drained.
     drained: [usize; 2],
@@ -80,7 +106,14 @@ impl Sorter {
     /// Sorts each slot's first entry. Says how many slots have more, which must then be merged.
     ///
     /// Meanwhile it fetches the `later` pages, which are sorted next.
-    pub fn sort<'a>(&mut self, mut later: impl Iterator<Item = &'a [Entry]>) -> usize {
+    pub fn sort<'a>(&mut self, later: impl Iterator<Item = &'a [Entry]>) -> usize {
+        let (mut pages, mut count) = ([&[][..]; 64], 0);
+        later.take(pages.len()).for_each(|page| (pages[count], count) = (page, count + 1));
+        // A fetch that misses the TLB holds up all that follows, so all pages miss it together.
+        for page in &pages[..count] {
+            [0, page.len().saturating_sub(1)].into_iter().for_each(|at| prefetch_far(page.as_ptr(), at));
+        }
+        let mut fetcher = Fetcher { lines: &[], pages: pages[..count].iter().copied() };
         let ([seen, again], Run { slots, words, .. }) = (&mut *self.sets, &mut self.sorted);
         let (entries, repeats) = (&self.entries[..], &mut self.repeats);
         let (repeated, terms, end, mask) =
@@ -89,33 +122,45 @@ impl Sorter {
             #[inline(always)]
             move || {
                 // A list of the repeats would make the place of each store wait for the bitmap.
-                repeats.clear();
-                repeats.resize(entries.len() / 64 + 1, 0);
-                let (flags, (eights, rest)) =
-                    (bytemuck::cast_slice_mut::<_, u8>(repeats), entries.as_chunks::<8>());
-                for (flags, eight) in flags.iter_mut().zip(eights) {
-                    *flags = seen.insert_all(eight, mask);
+                let (groups, rest) = entries.as_chunks::<GROUP>();
+                repeats.resize(groups.len() + 1, 0);
+                for (flags, group) in repeats.iter_mut().zip(groups) {
+                    fetcher.fetch(2);
+                    *flags = seen.insert_all(group, mask);
                 }
-                flags[eights.len()] = seen.insert_all(rest, mask);
+                repeats[groups.len()] = seen.insert_all(rest, mask);
                 let count = seen.count(end);
                 slots.resize(count, 0);
                 words.resize(count, 0);
                 let (slots, words) = (&mut slots[..count], &mut words[..count]);
                 // From the back, so that each slot is left with its first word.
-                let ((rest, lines), mut ahead) = (entries.as_rchunks::<6>(), &[][..]);
-                for line in lines.iter().rev() {
-                    if ahead.is_empty() {
-                        ahead = later.next().unwrap_or(entries);
+                // SAFETY: the entries are our own copy, and all have been inserted and counted.
+                unsafe {
+                    seen.place_all(rest, mask, (slots, words));
+                    for group in groups.iter().rev() {
+                        fetcher.fetch(3);
+                        seen.place_all(group, mask, (slots, words));
                     }
-                    prefetch_far(ahead.as_ptr(), 0);
-                    ahead = &ahead[ahead.len().min(6)..];
-                    seen.place_all(line, mask, (slots, words));
                 }
-                seen.place_all(rest, mask, (slots, words));
+                // A group has about two repeats. Listing four whatever it has spares most of the mispredicted branches.
+                let mut found = 0;
+                repeated.resize(entries.len() - count + 4, 0);
+                for (nth, &flags) in repeats.iter().enumerate() {
+                    let (mut flags, mut at) = (flags, found);
+                    found += flags.count_ones() as usize;
+                    loop {
+                        for place in &mut repeated[at..][..4] {
+                            *place = (GROUP * nth + flags.trailing_zeros() as usize) as u16;
+                            flags &= flags.wrapping_sub(1);
+                        }
+                        if flags == 0 {
+                            break;
+                        }
+                        at += 4;
+                    }
+                }
                 terms.clear();
-                for (nth, &bits) in repeats.iter().enumerate() {
-                    ones(u64::from_le(bits)).for_each(|bit| terms.push(entries[64 * nth + bit]));
-                }
+                terms.extend(repeated[..found].iter().map(|&at| entries[usize::from(at)]));
                 for term in terms.iter_mut() {
                     term.slot = seen.rank(term.slot & mask) as u16;
                     again.insert(term.slot);
