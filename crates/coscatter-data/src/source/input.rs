@@ -41,11 +41,10 @@ pub(super) struct Onlookers<'a, 'b> {
 /// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
 #[repr(C, align(64))]
 pub(super) struct Batch {
-    /// Or the values of a window, before they are widened.
-    cells: [u64; 3 * BATCH],
+    cells: [u64; 2 * BATCH],
     positions: [u64; MOST_COMPONENTS],
     words: [u64; MOST_COMPONENTS],
-    /// Where the entries that passed the filter were among the values read.
+    /// Where the entries that passed the filter were among the values read, or their values as they came.
     places: [u32; MOST_COMPONENTS],
     /// The entries that have not been taken.
     left: Range<usize>,
@@ -152,10 +151,20 @@ impl Batch {
         let begins_group = checksum.as_ref().is_none_or(|it| it.rest_of_group() == 0);
         let flat = super::x86::Flat::of(writes, tiling).filter(|_| begins_group)?;
         let some = first..tiling.layout().count(writes.cells).min(first + 32 * BATCH);
-        let to = (&mut cast_slice_mut(&mut self.positions)[..self.cells.len()], &mut self.cells[..]);
-        let (count, kept) = flat.read_window((some, window), checksum, to);
-        widen(same_type(writes.values, &self.cells), None, &mut self.words[..kept.next_multiple_of(32)]);
+        let to = (&mut cast_slice_mut(&mut self.cells)[..3 * BATCH], cast_slice_mut(&mut self.places));
+        let offsets = [window.start, window.end].map(|position| position / tiling.layout().ranks() as u64);
+        let (count, kept) = flat.read_window((some, offsets), checksum, to);
+        // Copies of the first cell leave the vector loops no remainders.
+        let (cells, padded) = (cast_slice_mut::<_, u32>(&mut self.cells), kept.next_multiple_of(32));
+        let (any, positions) = (cells[0], &mut cast_slice_mut(&mut self.positions)[..padded]);
+        cells[kept..][..32].fill(any);
+        tiling.locate(&cells[..padded], positions);
+        widen(same_type(writes.values, cast_slice(&self.places)), None, &mut self.words[..padded]);
         self.left = 0..kept;
+        let farthest = positions.iter().fold(0, |most, at| most.max(at.wrapping_sub(window.start as u32)));
+        if u64::from(farthest) >= window.end - window.start {
+            self.retain::<u32>(window);
+        }
         Some(count).filter(|&count| count > 0)
     }
 

@@ -75,7 +75,10 @@ fn check_passes<L: Lane>(ranks: u64) {
         }
         radix::finish_writing();
         collect(&tiling, &mut radix, &mut pool, &mut found);
-        assert!(radix.close(&mut pool));
+        while !radix.close(&mut pool) {
+            assert!(ranks > 4, "the pool has a page for each partition");
+            collect(&tiling, &mut radix, &mut pool, &mut found);
+        }
         collect(&tiling, &mut radix, &mut pool, &mut found);
         found.sort_unstable();
         let positions = cells.iter().map(|cell| tiling.position(Rank((cell / 1250) as u32), cell % 1250));
@@ -150,13 +153,16 @@ fn read_all(
 #[test]
 fn flat_indices_of_any_type_give_the_entries_the_checksum_and_the_errors_of_plain_code() {
     let layouts = [(7, 4), (5000, 3), (1 << 20, 4), (2_000_000_000, 2048), ((1 << 31) - 1, 7), (1 << 31, 1)];
-    for (nth, (cells, ranks)) in (0..144).flat_map(|nth| layouts.map(|layout| (nth, layout))) {
+    for (nth, (cells, ranks)) in (0..192).flat_map(|nth| layouts.map(|layout| (nth, layout))) {
         let (tiling, base) = (Tiling::new(&Layout::blocks(cells, ranks), 6).unwrap(), nth as u64 / 24 % 2);
-        let windows =
-            [0..tiling.sweeps(), tiling.sweeps() / 2..tiling.sweeps()].map(|it| tiling.positions(&it));
+        let windows = [0..tiling.sweeps(), 0..tiling.sweeps() / 2, tiling.sweeps() / 2..tiling.sweeps()]
+            .map(|it| tiling.positions(&it));
         let how = (&tiling, windows.get(nth / 48));
         let near_an_end =
             |n: u64| (mix(n) % (ranks as u64 + 1) * cells.div_ceil(ranks as u64)).saturating_sub(n % 2);
+        let start = u64::from(tiling.sweeps() / 2) * tiling.sweep_values();
+        let near_an_end =
+            |n: u64| (near_an_end(n) + [0, 0, start, mix(n) % cells][n as usize / 2 % 4]) % (cells + 1);
         let sound = Vec::from_iter((0..1500).map(|n| near_an_end(n).min(cells - 1) + base));
         for edge in [base, base.wrapping_sub(1), cells + base, 1 << 31, (1 << 32) + 1, u64::MAX] {
             let mut all = sound.clone();

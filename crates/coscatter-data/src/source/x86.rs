@@ -1,4 +1,4 @@
-//! Checks, hashes, locates and filters flat indices in one loop, where blocks are equal and a cell has one value.
+//! Checks, hashes, and locates or filters flat indices in one loop, where blocks are equal and a cell has one value.
 //!
 //! It fetches a line of the input with every few instructions, so the work is done while the memory is read. Loops of
 //! their own fetch many lines at once, wait for them, and take twice as long.
@@ -9,13 +9,17 @@ use super::filter::{self, CHOSEN};
 use crate::plan::Tiling;
 use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use coscatter_base::{Cells, Writes};
-use coscatter_os::cpu::{Simd, prefetch_far};
+use coscatter_os::cpu::{Simd, prefetch_ahead};
 use std::arch::x86_64::*;
 use std::ops::Range;
 
-const WRITES_AHEAD: usize = 768;
+#[inline(always)]
+fn all(number: u32) -> __m256i {
+    cast([number; 8])
+}
 
 /// Some writes that the loop can read.
+#[derive(Clone, Copy)]
 pub(super) struct Flat<'a> {
     /// The indices and the values, with the bytes of each.
     columns: [(&'a [u8], usize); 2],
@@ -59,20 +63,27 @@ impl<'a> Flat<'a> {
         (cells, positions): (&mut [u32], &mut [u32]),
     ) -> usize {
         let end = first + cells.len().min(positions.len());
-        self.read_into(first..end, checksum, All { cells, positions, count: 0 }).0
+        self.read_into(first..end, checksum, All { flat: *self, cells, positions, count: 0 }).0
     }
 
-    /// Likewise, but keeps only the writes in a `window`, until another group might not fit. Also says how many it has kept.
+    /// Likewise, but keeps only some cells and values, until another group might not fit. Also says how many it has kept.
     ///
-    /// The `values` keep their width.
+    /// Those are all at these `offsets` of their blocks, and a few next to them. The `values` keep their width.
     pub fn read_window(
         &self,
-        (writes, window): (Range<usize>, &Range<u64>),
+        (writes, offsets): (Range<usize>, [u64; 2]),
         checksum: Option<&mut Checksum>,
-        (positions, values): (&mut [u32], &mut [u64]),
+        (cells, values): (&mut [u32], &mut [u64]),
     ) -> (usize, usize) {
-        let (bounds, values) = (filter::bounds(window), &mut values[..positions.len()]);
-        self.read_into(writes, checksum, Window { bounds, positions, values, count: 0 })
+        let block = u64::from(self.block);
+        let [start, end] = offsets.map(|offset| (offset.min(block) << 32) / block + (1 << 32));
+        let (fractions, reciprocal) = (start - SHORTFALL..end + 1, (1 << 48) / block);
+        if fractions.end - fractions.start > u32::MAX.into() {
+            return (0, 0);
+        }
+        let reciprocal = cast([[(reciprocal >> 16) as u32; 8], [reciprocal as u32 & 0xffff; 8]]);
+        let (bounds, values) = (filter::bounds(&fractions), &mut values[..cells.len()]);
+        self.read_into(writes, checksum, Window { reciprocal, bounds, cells, values, count: 0 })
     }
 
     fn read_into<S: Sink>(
@@ -138,13 +149,14 @@ impl<'a> Flat<'a> {
     ) -> bool {
         let indices = &self.columns[0].0[first * INDEX_BYTES..][..GROUP * INDEX_BYTES];
         let values = &self.columns[1].0[first * VALUE_BYTES..][..GROUP * VALUE_BYTES];
-        let all = |number: u32| cast::<_, __m256i>([number; 8]);
         let load = |bytes: &[u8], nth: usize| pod_read_unaligned::<__m256i>(&bytes[32 * nth..][..32]);
-        let (mut greatest, mut highs, shift) = (all(0), all(0), all((self.block - 1).ilog2()));
+        let (mut greatest, mut highs) = (all(0), all(0));
         for at in 0..GROUP / 8 {
-            prefetch_far(indices.as_ptr(), (8 * at + WRITES_AHEAD) * INDEX_BYTES);
-            if VALUE_BYTES > 0 {
-                prefetch_far(values.as_ptr(), (8 * at + WRITES_AHEAD) * VALUE_BYTES);
+            prefetch_ahead(indices.as_chunks::<INDEX_BYTES>().0, 8 * at..8 * at + 1);
+            match VALUE_BYTES {
+                4 => prefetch_ahead(values.as_chunks::<4>().0, 8 * at..8 * at + 1),
+                8 => prefetch_ahead(values.as_chunks::<8>().0, 8 * at..8 * at + 1),
+                _ => {}
             }
             // SAFETY: the caller vouches for the instructions, which touch no memory.
             unsafe {
@@ -165,16 +177,7 @@ impl<'a> Flat<'a> {
                     *part = load(values, at * VALUE_BYTES / 4 + nth);
                     hash(1, *part);
                 }
-                let even = _mm256_shuffle_epi32::<0xf5>(_mm256_mul_epu32(cell, all(self.reciprocal)));
-                let odd = _mm256_mul_epu32(_mm256_shuffle_epi32::<0xf5>(cell), all(self.reciprocal));
-                let owner = _mm256_srlv_epi32(_mm256_blend_epi32::<0xaa>(even, odd), shift);
-                let offset = _mm256_sub_epi32(cell, _mm256_mullo_epi32(owner, all(self.block)));
-                let tiles = _mm256_and_si256(offset, all(u32::MAX << self.slot_bits));
-                let before = _mm256_add_epi32(
-                    _mm256_mullo_epi32(tiles, all(self.ranks - 1)),
-                    _mm256_sllv_epi32(owner, all(self.slot_bits)),
-                );
-                sink.take::<VALUE_BYTES>(cell, _mm256_add_epi32(before, offset), eight);
+                sink.take::<VALUE_BYTES>(cell, eight);
             }
         }
         cast::<_, [u32; 8]>(greatest).into_iter().fold(0, u32::max) < self.cells
@@ -182,7 +185,7 @@ impl<'a> Flat<'a> {
     }
 }
 
-/// What becomes of the writes that have been located.
+/// What becomes of the writes that have been read.
 trait Sink {
     /// How many it holds, up to how many it can.
     fn fill(&self) -> Range<usize>;
@@ -191,15 +194,11 @@ trait Sink {
     ///
     /// # Safety
     /// The processor has AVX2, and there is room for all eight.
-    unsafe fn take<const VALUE_BYTES: usize>(
-        &mut self,
-        cells: __m256i,
-        positions: __m256i,
-        values: [__m256i; 2],
-    );
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, values: [__m256i; 2]);
 }
 
 struct All<'a> {
+    flat: Flat<'a>,
     cells: &'a mut [u32],
     positions: &'a mut [u32],
     count: usize,
@@ -212,20 +211,40 @@ impl Sink for All<'_> {
     }
 
     #[inline(always)]
-    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, positions: __m256i, _: [__m256i; 2]) {
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cell: __m256i, _: [__m256i; 2]) {
+        let flat = &self.flat;
         // SAFETY: the caller vouches for the instructions and the room.
         unsafe {
-            _mm256_storeu_si256(self.cells.as_mut_ptr().add(self.count).cast(), cells);
-            _mm256_storeu_si256(self.positions.as_mut_ptr().add(self.count).cast(), positions);
+            let even = _mm256_shuffle_epi32::<0xf5>(_mm256_mul_epu32(cell, all(flat.reciprocal)));
+            let odd = _mm256_mul_epu32(_mm256_shuffle_epi32::<0xf5>(cell), all(flat.reciprocal));
+            let owner =
+                _mm256_srlv_epi32(_mm256_blend_epi32::<0xaa>(even, odd), all((flat.block - 1).ilog2()));
+            let offset = _mm256_sub_epi32(cell, _mm256_mullo_epi32(owner, all(flat.block)));
+            let tiles = _mm256_and_si256(offset, all(u32::MAX << flat.slot_bits));
+            let before = _mm256_add_epi32(
+                _mm256_mullo_epi32(tiles, all(flat.ranks - 1)),
+                _mm256_sllv_epi32(owner, all(flat.slot_bits)),
+            );
+            _mm256_storeu_si256(self.cells.as_mut_ptr().add(self.count).cast(), cell);
+            _mm256_storeu_si256(
+                self.positions.as_mut_ptr().add(self.count).cast(),
+                _mm256_add_epi32(before, offset),
+            );
         }
         self.count += 8;
     }
 }
 
+/// A cell times 48 bits of the reciprocal, without the least of the partial products, is its offset as a fraction of the block.
+/// In units of 2^-32, that falls short by under 2^15 for the reciprocal's rounding, and under 2^16 for that product.
+const SHORTFALL: u64 = 1 << 17;
+
 struct Window<'a> {
+    /// Its first 32 bits, and the next 16.
+    reciprocal: [__m256i; 2],
     bounds: [__m256i; 2],
-    positions: &'a mut [u32],
-    /// As many as positions.
+    cells: &'a mut [u32],
+    /// As many as cells.
     values: &'a mut [u64],
     count: usize,
 }
@@ -243,23 +262,22 @@ static CHOSEN_HALVES: [[u32; 8]; 16] = {
 impl Sink for Window<'_> {
     #[inline(always)]
     fn fill(&self) -> Range<usize> {
-        self.count..self.positions.len()
+        self.count..self.cells.len()
     }
 
     #[inline(always)]
-    unsafe fn take<const VALUE_BYTES: usize>(
-        &mut self,
-        _: __m256i,
-        positions: __m256i,
-        values: [__m256i; 2],
-    ) {
+    unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, values: [__m256i; 2]) {
         // SAFETY: the caller vouches for the instructions and the room.
         unsafe {
-            let (choice, lanes) = filter::choose(positions, self.bounds);
+            let fraction = _mm256_add_epi32(
+                _mm256_mullo_epi32(cells, self.reciprocal[0]),
+                _mm256_mullo_epi32(_mm256_srli_epi32::<16>(cells), self.reciprocal[1]),
+            );
+            let (choice, lanes) = filter::choose(fraction, self.bounds);
             let pack = |to: *mut u8, all, lanes| {
                 _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes))
             };
-            pack(self.positions.as_mut_ptr().add(self.count).cast(), positions, lanes);
+            pack(self.cells.as_mut_ptr().add(self.count).cast(), cells, lanes);
             let to = self.values.as_mut_ptr().cast::<u8>().add(self.count * VALUE_BYTES);
             if VALUE_BYTES == 4 {
                 pack(to, values[0], lanes);
