@@ -2,13 +2,16 @@
 //!
 //! Invariant: [`Fields`] are made only for arrays of a halo's own [`Shape`], within which all of that halo's points lie.
 
+use super::points::{Line, Points, cut};
 use coscatter_base::{BadInput, HaloSpec, Op, Order, Type};
 use coscatter_data::combine::Element;
 use coscatter_os::cpu::prefetch;
 use std::marker::PhantomData;
+use std::ops::Range;
 
-/// So many cells are handled at a time, whose values and offsets stay in the first-level cache.
+/// So many cells are handled at a time, which stay in the first-level cache.
 pub(super) const BATCH: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// An array of the caller's that a halo reads and writes in place.
 ///
@@ -72,13 +75,6 @@ impl<'a, T: Element, const N: usize> From<&'a mut [T; N]> for FieldMut<'a> {
     }
 }
 
-/// A cell in one of a field's arrays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Point {
-    pub array: u32,
-    pub at: [u32; 3],
-}
-
 /// What each field of a halo must be: one array for each of the rank's boxes.
 pub(super) struct Shape {
     /// Each one's extents, with the ghosts, and whether its box is empty.
@@ -89,10 +85,19 @@ pub(super) struct Shape {
 }
 
 /// One value of each cell of an array.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Column {
     first: *mut u8,
     strides: [isize; 3],
+}
+
+impl Column {
+    /// Where a line begins, and its stride.
+    #[inline(always)]
+    fn of(&self, line: &Line) -> (*mut u8, isize) {
+        let within = (0..3).map(|axis| line.first.at[axis] as isize * self.strides[axis]).sum();
+        (self.first.wrapping_offset(within), self.strides[line.axis])
+    }
 }
 
 impl Shape {
@@ -151,8 +156,6 @@ pub struct Fields<'a> {
     shape: &'a Shape,
     /// By array: each value of a cell.
     columns: Vec<Vec<Column>>,
-    /// By value: whether its offsets from the first array's column are those of the value before.
-    is_like_last: Vec<bool>,
 }
 
 impl<'a> Fields<'a> {
@@ -193,13 +196,7 @@ impl<'a> Fields<'a> {
         } else if op.is_some_and(Op::is_bitwise) && ty.is_float() {
             return Err(BadInput::BitwiseOnFloats.to_string());
         }
-        let place = |its: &[Column], value: usize| {
-            (its[value].first.addr().wrapping_sub(columns[0][value].first.addr()), its[value].strides)
-        };
-        let is_like_last = (0..width)
-            .map(|value| value > 0 && columns.iter().all(|its| place(its, value) == place(its, value - 1)))
-            .collect();
-        Ok(Fields { spec: HaloSpec { op, ty, width: width as u32 }, shape, columns, is_like_last })
+        Ok(Fields { spec: HaloSpec { op, ty, width: width as u32 }, shape, columns })
     }
 
     /// What the call computes.
@@ -215,47 +212,87 @@ impl<'a> Fields<'a> {
         std::ptr::eq(self.shape, shape)
     }
 
-    /// Gives `visit` the place in `values`, and the address, of each value of the `points`. A cell's are next to each other.
+    /// Gives `visit` the place in `values`, and the address, of each value of some of the `points`. A cell's are next to each other.
     #[inline(always)]
-    fn for_each(&self, points: &[Point], values: &mut [u64], visit: impl Fn(&mut u64, *mut u8)) {
-        let (width, mut offsets) = (self.width(), [0; BATCH]);
-        for (points, values) in points.chunks(BATCH).zip(values.chunks_mut(BATCH * width)) {
-            for (value, &is_like_last) in self.is_like_last.iter().enumerate() {
-                let base = self.columns[0][value].first.expose_provenance();
-                for (offset, point) in offsets.iter_mut().zip(if is_like_last { &[] } else { points }) {
-                    let Column { first, strides } = self.columns[point.array as usize][value];
-                    let within: isize = (0..3).map(|axis| point.at[axis] as isize * strides[axis]).sum();
-                    prefetch(first.wrapping_offset(within), 0);
-                    *offset = first.expose_provenance().wrapping_sub(base).wrapping_add_signed(within);
+    fn for_each(
+        &self,
+        (points, some): (&Points, Range<usize>),
+        values: &mut [u64],
+        visit: impl Fn(&mut u64, *mut u8),
+    ) {
+        match self.width() {
+            1 => self.for_each_of((points, some), (values, 1), visit),
+            width => self.for_each_of((points, some), (values, width), visit),
+        }
+    }
+
+    #[inline(always)]
+    fn for_each_of(
+        &self,
+        (points, some): (&Points, Range<usize>),
+        (values, width): (&mut [u64], usize),
+        visit: impl Fn(&mut u64, *mut u8),
+    ) {
+        let lines = match points {
+            Points::Lines(lines) => cut(lines, some),
+            Points::Nodes(nodes) => {
+                for (value, &Column { first, strides }) in self.columns[0][..width].iter().enumerate() {
+                    for (cell, &node) in values.chunks_exact_mut(width).zip(&nodes[some.clone()]) {
+                        visit(&mut cell[value], first.wrapping_offset(node as isize * strides[0]));
+                    }
                 }
-                for (cell, offset) in values.chunks_exact_mut(width).zip(&offsets[..points.len()]) {
-                    visit(
-                        &mut cell[value],
-                        std::ptr::with_exposed_provenance_mut(base.wrapping_add(*offset)),
-                    );
+                return;
+            }
+        };
+        // Lines lie too far apart for the processor to foresee them.
+        for line in lines.clone() {
+            let mut fetched = 0;
+            for column in &self.columns[line.first.array as usize] {
+                if column.first.addr().abs_diff(fetched) >= CACHE_LINE_BYTES / 2 {
+                    let (first, stride) = column.of(&line);
+                    let step = (CACHE_LINE_BYTES >> stride.unsigned_abs().next_power_of_two().ilog2()).max(1);
+                    for nth in (0..line.places.len() as isize).step_by(step) {
+                        prefetch(first.wrapping_offset(nth * stride), 0);
+                    }
+                    fetched = column.first.addr();
+                }
+            }
+        }
+        for line in lines {
+            let values = &mut values[line.places.start * width..line.places.end * width];
+            for (value, column) in self.columns[line.first.array as usize][..width].iter().enumerate() {
+                let (first, stride) = column.of(&line);
+                for nth in 0..line.places.len() {
+                    visit(&mut values[nth * width + value], first.wrapping_offset(nth as isize * stride));
                 }
             }
         }
     }
 
-    /// Reads the bits of the values at a halo's own `points`.
-    pub(super) fn load(&self, points: &[Point], bits: &mut [u64]) {
+    /// Reads the bits of the values at `some` of a halo's own `points`.
+    pub(super) fn load(&self, points: &Points, some: Range<usize>, bits: &mut [u64]) {
         // SAFETY: by the module's invariant.
         unsafe {
             match self.spec.ty.bytes() {
-                4 => self.for_each(points, bits, |bits, at| *bits = at.cast::<u32>().read_unaligned().into()),
-                _ => self.for_each(points, bits, |bits, at| *bits = at.cast::<u64>().read_unaligned()),
+                4 => self.for_each((points, some), bits, |bits, at| {
+                    *bits = at.cast::<u32>().read_unaligned().into()
+                }),
+                _ => {
+                    self.for_each((points, some), bits, |bits, at| *bits = at.cast::<u64>().read_unaligned())
+                }
             }
         }
     }
 
     /// The inverse of [`load`](Self::load).
-    pub(super) fn store(&mut self, points: &[Point], bits: &mut [u64]) {
+    pub(super) fn store(&mut self, points: &Points, some: Range<usize>, bits: &mut [u64]) {
         // SAFETY: by the module's invariant.
         unsafe {
             match self.spec.ty.bytes() {
-                4 => self.for_each(points, bits, |bits, at| at.cast::<u32>().write_unaligned(*bits as u32)),
-                _ => self.for_each(points, bits, |bits, at| at.cast::<u64>().write_unaligned(*bits)),
+                4 => self.for_each((points, some), bits, |bits, at| {
+                    at.cast::<u32>().write_unaligned(*bits as u32)
+                }),
+                _ => self.for_each((points, some), bits, |bits, at| at.cast::<u64>().write_unaligned(*bits)),
             }
         }
     }

@@ -3,14 +3,18 @@
 //! Invariant: every rank walks all overlaps in the same order, and so gives each the same slots.
 
 use super::Halo;
-use super::fields::{Point, Shape};
-use super::schedule::{Schedule, reserve};
+use super::fields::Shape;
+use super::points::{Point, reserve};
+use super::schedule::{Builder, Schedule};
 use coscatter_base::{Cuboid, Layout, Order, mix};
 use coscatter_data::combine::NoMemory;
 use std::array::from_fn;
+use std::iter::once;
 
 /// An axis may have so many layers even if it has fewer cells, as in a 3-D code that is run on a plane.
 const LAYERS_OF_ANY_AXIS: u64 = 16;
+/// An overlap is walked along the fastest axis on which it has so many cells. A shorter line costs more to begin than to copy.
+const LONG_LINE: u64 = 8;
 
 /// A grid, and how far its boxes are grown.
 struct Padding {
@@ -68,7 +72,7 @@ impl Halo {
 impl Padding {
     /// Those of a combine and of a fill.
     fn schedules(&self, rank: usize) -> Result<[Schedule; 2], NoMemory> {
-        let mut schedules: [Schedule; 2] = Default::default();
+        let mut schedules: [Builder; 2] = Default::default();
         schedules.iter_mut().for_each(|it| it.slots = vec![0; self.layout.ranks()]);
         let first_box = self.boxes.partition_point(|it| it.0 < rank);
         for Overlap { ghost, owned, extents } in (0..self.boxes.len()).flat_map(|nth| self.overlaps(nth)) {
@@ -85,31 +89,22 @@ impl Padding {
             }
         }
         // What a rank sends in one direction is, in the same order, what its slots stand for in the other.
-        let [combine, fill] = &mut schedules;
-        self.receive(combine, &fill.sends)?;
-        self.receive(fill, &combine.sends)?;
-        Ok(schedules)
-    }
-
-    /// Gives each of the `cells` the slot of its place in that list. They are taken in the order of their memory.
-    fn receive(&self, schedule: &mut Schedule, cells: &[Point]) -> Result<(), NoMemory> {
-        let (mut slots, axes) = (Vec::new(), self.slowest_first());
-        reserve(&mut slots, cells.len())?;
-        slots.extend(0..cells.len());
-        slots.sort_unstable_by_key(|&slot| (cells[slot].array, axes.map(|axis| cells[slot].at[axis])));
-        let mut alike = slots.chunk_by(|&a, &b| cells[a] == cells[b]);
-        alike.try_for_each(|slots| schedule.receive([cells[slots[0]]].into_iter(), slots.iter().copied()))
-    }
-
-    fn slowest_first(&self) -> [usize; 3] {
-        if self.layout.order() == Order::C { [0, 1, 2] } else { [2, 1, 0] }
+        let [mut combine, mut fill] = schedules;
+        receive(&mut combine, &fill.sends)?;
+        (0..).zip(&combine.sends).try_for_each(|(slot, &ghost)| fill.receive(once(ghost), once(slot)))?;
+        Ok([combine.finish(false)?, fill.finish(false)?])
     }
 
     fn points(&self, array: usize, start: [u64; 3], extents: [u64; 3]) -> impl Iterator<Item = Point> {
-        // Either order is its own inverse.
-        let axes = self.slowest_first();
-        product(axes.map(|axis| (start[axis] as u32..(start[axis] + extents[axis]) as u32).collect()))
-            .map(move |at| Point { array: array as u32, at: axes.map(|axis| at[axis]) })
+        let mut axes = if self.layout.order() == Order::C { [0, 1, 2] } else { [2, 1, 0] };
+        let inner = (0..3).max_by_key(|&nth| extents[axes[nth]].min(LONG_LINE)).expect("there are axes");
+        axes[inner..].rotate_left(1);
+        let ranges = axes.map(|axis| (start[axis] as u32..(start[axis] + extents[axis]) as u32).collect());
+        product(ranges).map(move |walked| {
+            let mut point = Point { array: array as u32, at: [0; 3] };
+            axes.iter().zip(walked).for_each(|(&axis, at)| point.at[axis] = at);
+            point
+        })
     }
 
     /// Where the ghosts of the `nth` box lie in boxes, its own too.
@@ -149,6 +144,20 @@ impl Padding {
         };
         periods.map(|period| piece(period * extent)).collect()
     }
+}
+
+/// Gives each of the `cells` the slots of its places in that list, in the order of the first of them.
+fn receive(schedule: &mut Builder, cells: &[Point]) -> Result<(), NoMemory> {
+    let (mut slots, mut groups) = (Vec::new(), Vec::new());
+    reserve(&mut slots, cells.len()).and(reserve(&mut groups, cells.len()))?;
+    let key =
+        |cell: &Point| cell.at.iter().fold(u128::from(cell.array), |key, &at| key << 32 | u128::from(at));
+    slots.extend(cells.iter().map(key).zip(0_usize..));
+    slots.sort_unstable();
+    groups.resize(cells.len(), &[][..]);
+    slots.chunk_by(|a, b| a.0 == b.0).for_each(|same| groups[same[0].1] = same);
+    let mut groups = cells.iter().zip(groups).filter(|it| !it.1.is_empty());
+    groups.try_for_each(|(&cell, same)| schedule.receive(once(cell), same.iter().map(|it| it.1)))
 }
 
 /// Each way to take one item of each list. The last varies fastest.

@@ -5,6 +5,7 @@
 
 mod fields;
 mod ghosts;
+mod points;
 mod schedule;
 mod shared;
 
@@ -14,9 +15,10 @@ pub use shared::{Lists, Rendezvous};
 use crate::node::Call;
 use coscatter_base::{Cells, Host, Input, JobConfig, Layout, Op, Spec, Type, Values, Writes, mix};
 use coscatter_data::Pattern;
-use coscatter_data::combine::{Accumulator, NoMemory, slot_bytes};
-use fields::Shape;
-use schedule::{Schedule, TABLE_SLOTS, reserve};
+use coscatter_data::combine::NoMemory;
+use fields::{BATCH, Shape};
+use points::reserve;
+use schedule::Schedule;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -39,7 +41,6 @@ struct Cache {
     /// By whether the call is a fill, and its width.
     patterns: VecDeque<((bool, usize), Arc<Pattern>)>,
     packed: Arc<Vec<u64>>,
-    table: Option<((Op, Type), Accumulator)>,
 }
 
 /// A copy of the values that a round sends, so that it never holds the caller's arrays.
@@ -115,7 +116,9 @@ impl Halo {
         let (values, held) = (sends.len() * fields.width(), packed.len());
         reserve(&mut packed, values.saturating_sub(held))?;
         packed.resize(values, 0);
-        fields.load(sends, &mut packed);
+        for (bits, first) in packed.chunks_mut(BATCH * fields.width()).zip((0..).step_by(BATCH)) {
+            fields.load(sends, first..sends.len().min(first + BATCH), bits);
+        }
         cache.packed = Arc::new(packed);
         let spec = Spec::new(pattern.layout(), Op::Or, Type::U64, tag, 0);
         let spec = Spec {
@@ -129,17 +132,7 @@ impl Halo {
 
     /// Changes the `fields` by the `block` of their committed round. After an error they are as they were.
     pub fn apply(&self, fields: &mut Fields, block: &[u64]) -> Result<(), NoMemory> {
-        let (schedule, ty, mut totals) = (self.schedule(fields), fields.spec.ty, Vec::new());
-        if let Some(op) = fields.spec.op.filter(|_| schedule.has_groups()) {
-            let kept = self.cache().table.take().filter(|it| it.0 == (op, ty)).map(|it| Ok(it.1));
-            let mut table = kept.unwrap_or_else(|| {
-                Accumulator::new(op, ty, TABLE_SLOTS, slot_bytes(op, ty, u32::MAX), false)
-            })?;
-            totals = schedule.totals((op, fields), block, &mut table)?;
-            self.cache().table = Some(((op, ty), table));
-        }
-        schedule.apply(fields, block, &totals);
-        Ok(())
+        self.schedule(fields).apply(fields, block)
     }
 
     /// The memory that it holds between rounds.
@@ -147,7 +140,6 @@ impl Halo {
         let cache = self.cache();
         let schedules = self.combine.bytes() + self.fill.as_ref().map_or(0, Schedule::bytes);
         let patterns: usize = cache.patterns.iter().map(|it| it.1.bytes()).sum();
-        let table = cache.table.as_ref().map_or(0, |it| it.1.bytes());
-        schedules + patterns + table + cache.packed.capacity() * size_of::<u64>()
+        schedules + patterns + cache.packed.capacity() * size_of::<u64>()
     }
 }

@@ -5,8 +5,9 @@
 //! Invariant: two neighbours list the ids that they share in rising order, and so agree on the slot of each copy.
 
 use super::Halo;
-use super::fields::{Point, Shape};
-use super::schedule::{Schedule, push, reserve};
+use super::fields::Shape;
+use super::points::{Point, push, reserve};
+use super::schedule::{Builder, Schedule};
 use coscatter_base::{Order, mix};
 use coscatter_data::combine::NoMemory;
 
@@ -20,7 +21,7 @@ pub struct Rendezvous {
     nodes: Vec<[u64; 2]>,
     /// By rank: the copies that go to it, and the first slot of those that come from it.
     neighbours: Vec<[u64; 2]>,
-    schedule: Schedule,
+    schedule: Option<Schedule>,
 }
 
 impl Rendezvous {
@@ -38,7 +39,7 @@ impl Rendezvous {
             let home = &mut lists[(mix(copies[0][0]) % ranks as u64) as usize];
             push(home, copies[0][0]).and(push(home, copies.len() as u64))?;
         }
-        Ok((Rendezvous { ranks, nodes, neighbours: Vec::new(), schedule: Schedule::default() }, lists))
+        Ok((Rendezvous { ranks, nodes, neighbours: Vec::new(), schedule: None }, lists))
     }
 
     /// As the home of some ids, tells each holder of one about each other holder: the id, and that rank with its copies.
@@ -67,7 +68,8 @@ impl Rendezvous {
         }
         drop(introductions);
         let point = |node: &[u64; 2]| Point { array: 0, at: [node[1] as u32, 0, 0] };
-        let (mut slots, sends, mut digest) = (Vec::new(), &mut self.schedule.sends, 0);
+        let mut schedule = Builder::default();
+        let (mut slots, sends, mut digest) = (Vec::new(), &mut schedule.sends, 0);
         for mut ids in shared {
             let (sent, first_slot) = (sends.len(), slots.len());
             ids.sort_unstable();
@@ -82,27 +84,42 @@ impl Rendezvous {
             digest = mix(digest).wrapping_add(1);
         }
         slots.sort_unstable();
+        // By the place of a node's first copy, so that the array is walked in order, whatever the ids.
+        let (mut groups, mut rest) = (Vec::new(), &slots[..]);
+        reserve(&mut groups, self.nodes.len())?;
+        groups.resize(self.nodes.len(), None);
+        let mut start = 0;
         for copies in self.nodes.chunk_by(|a, b| a[0] == b[0]) {
-            let theirs = with_id(&slots, copies[0][0]).iter().map(|slot| slot[1] as usize);
-            self.schedule.receive(copies.iter().map(point), theirs)?;
+            let first_slot = u32::try_from(slots.len() - rest.len()).map_err(|_| NoMemory(usize::MAX))?;
+            groups[copies[0][1] as usize] = Some([start, first_slot]);
+            (start, rest) = (start + copies.len() as u32, &rest[leading(rest, copies[0][0]).len()..]);
         }
+        for [start, first_slot] in groups.into_iter().flatten().map(|it| it.map(|it| it as usize)) {
+            let id = self.nodes[start][0];
+            let theirs = leading(&slots[first_slot..], id).iter().map(|slot| slot[1] as usize);
+            schedule.receive(leading(&self.nodes[start..], id).iter().map(point), theirs)?;
+        }
+        self.schedule = Some(schedule.finish(true)?);
         Ok(self.neighbours.iter().map(|it| vec![it[1], slots.len() as u64, digest]).collect())
     }
 
     /// Its digest is of what all ranks share, so that no round mixes two halos whose slots mean different nodes.
-    pub fn finish(mut self, allotments: Lists) -> Halo {
-        let mut digest = 0;
+    pub fn finish(self, allotments: Lists) -> Halo {
+        let (mut digest, mut schedule) = (0, self.schedule.expect("the slots have been allotted"));
         for (rank, (allotted, [copies, _])) in allotments.iter().zip(self.neighbours).enumerate() {
-            self.schedule.targets.extend((copies > 0).then_some((rank, allotted[0]..allotted[0] + copies)));
-            self.schedule.slots.push(allotted[1]);
+            schedule.targets.extend((copies > 0).then_some((rank, allotted[0]..allotted[0] + copies)));
+            schedule.slots.push(allotted[1]);
             digest = mix(digest ^ allotted[2]);
         }
         let shape = Shape { arrays: vec![(vec![self.nodes.len()], false)], order: Order::C, components: 1 };
-        Halo::new(shape, digest, self.schedule, None)
+        Halo::new(shape, digest, schedule, None)
     }
 }
 
 fn with_id(sorted: &[[u64; 2]], id: u64) -> &[[u64; 2]] {
-    let rest = &sorted[sorted.partition_point(|it| it[0] < id)..];
-    &rest[..rest.iter().take_while(|it| it[0] == id).count()]
+    leading(&sorted[sorted.partition_point(|it| it[0] < id)..], id)
+}
+
+fn leading(all: &[[u64; 2]], id: u64) -> &[[u64; 2]] {
+    &all[..all.iter().take_while(|it| it[0] == id).count()]
 }

@@ -43,6 +43,16 @@ fn planes_for(span_bits: u32) -> usize {
     ((span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1).clamp(2, DIGITS)
 }
 
+/// The word of the sum of the doubles with these bits, rounded once to `ty`.
+#[cold]
+pub(super) fn sum_of(ty: Type, terms: &mut dyn Iterator<Item = u64>) -> u64 {
+    let (mut finite, mut others) = (Wide::ZERO, 0.0);
+    for term in terms.map(f64::from_bits) {
+        if term.is_finite() { finite.add(term.to_bits()) } else { others += term }
+    }
+    if others == 0.0 { finite.round(ty) } else { others.to_word() }
+}
+
 /// A finite term that is in neither limbs nor planes.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, packed)]
