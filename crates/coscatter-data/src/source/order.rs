@@ -52,6 +52,37 @@ fn check_room_for_sample() -> Result<(), ExchangeError> {
     Ok(())
 }
 
+/// The places of those of a chunk's `positions` that are not skipped, by tile and then by place. It is a radix sort, lowest digit first.
+fn sort_by_tile(positions: &[u64], shift: u32) -> Result<Vec<u16>, ExchangeError> {
+    const MOST_DIGIT_BITS: u32 = 12;
+    let (mut sorted, mut spare, mut next) = (Vec::new(), Vec::new(), Vec::<u32>::new());
+    reserve(&mut sorted, positions.len()).and(reserve(&mut spare, positions.len()))?;
+    let (mut least, mut most) = (u64::MAX, 0);
+    for (place, &position) in positions.iter().enumerate().filter(|it| *it.1 != Order::SKIPPED) {
+        sorted.push(place as u16);
+        (least, most) = (least.min(position >> shift), most.max(position >> shift));
+    }
+    let bits = u64::BITS - most.saturating_sub(least).leading_zeros();
+    let digits = 1 << bits.min(MOST_DIGIT_BITS);
+    reserve(&mut next, digits)?;
+    spare.resize(sorted.len(), 0);
+    for lowest in (0..bits).step_by(MOST_DIGIT_BITS as usize) {
+        let digit = |place: u16| {
+            (((positions[usize::from(place)] >> shift) - least) >> lowest) as usize & (digits - 1)
+        };
+        next.clear();
+        next.resize(digits, 0);
+        sorted.iter().for_each(|&place| next[digit(place)] += 1);
+        next.iter_mut().fold(0, |start, next| start + std::mem::replace(next, start));
+        for &place in &sorted {
+            let next = &mut next[digit(place)];
+            (spare[*next as usize], *next) = (place, *next + 1);
+        }
+        std::mem::swap(&mut sorted, &mut spare);
+    }
+    Ok(sorted)
+}
+
 impl Order {
     /// The cell of an index that is left out.
     pub const SKIPPED: u64 = u64::MAX;
@@ -102,21 +133,19 @@ impl Order {
 
     /// Also appends the position of each stretch's tile to `tiles`.
     fn add_chunk(&mut self, positions: &[u64], tiles: &mut Vec<u64>) -> Result<(), ExchangeError> {
-        let (mask, mut sorted) = (self.tiling.slots() as u64 - 1, Vec::new());
-        reserve(&mut sorted, positions.len()).and_then(|()| reserve(&mut self.firsts, 1))?;
-        sorted.extend(positions.iter().zip(0u32..).filter(|it| *it.0 != Order::SKIPPED));
+        // Not by slot: a merger adds fastest if the writes to one cell lie apart.
+        let (mask, sorted) = (self.tiling.slots() as u64 - 1, sort_by_tile(positions, self.tiling.shift())?);
+        reserve(&mut self.firsts, 1)?;
         self.values += sorted.len();
-        // Not by slot: a merger adds fastest if the writes to one cell lie apart. A stable sort would allocate, and could abort.
-        sorted.sort_unstable_by_key(|&(position, place)| (position & !mask, place));
         self.firsts.push(self.stretches.len());
-        for same in sorted.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
-            let tile = same[0].0 & !mask;
+        for same in sorted.chunk_by(|&a, &b| positions[usize::from(a)] ^ positions[usize::from(b)] <= mask) {
+            let tile = positions[usize::from(same[0])] & !mask;
             reserve(tiles, 1).and_then(|()| reserve(&mut self.stretches, 1))?;
             tiles.push(tile);
             self.stretches.push(Stretch { tile: 0, picks: same.len() as u32 });
             let (_, start) = self.tiling.place(tile);
             let pick =
-                |&(at, place): &(&u64, u32)| Pick { place: place as u16, offset: (start + at - tile) as u16 };
+                |&place: &u16| Pick { place, offset: (start + positions[usize::from(place)] - tile) as u16 };
             self.picks.extend(same.iter().map(pick));
         }
         self.picks.extend((sorted.len()..positions.len()).map(|_| Pick { place: 0, offset: 0 }));
