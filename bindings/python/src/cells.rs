@@ -2,10 +2,10 @@
 //!
 //! The type of the argument says which it is, and never its shape: with as many cells as axes, both have the same.
 
-use crate::arrays::Array;
+use crate::arrays::{Array, with_index};
 use crate::errors::usage;
 use coscatter::{Layout, Type};
-use numpy::PyUntypedArray;
+use numpy::{PyArray2, PyArrayMethods, PyUntypedArray};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
@@ -58,6 +58,10 @@ fn table_of_axes<'py>(axes: &[Bound<'py, PyAny>], dimensions: usize) -> PyResult
         return Ok(columns.remove(0));
     }
     let numpy = axes[0].py().import("numpy")?;
+    let table = numpy.call_method1("empty", ((rows, dimensions), "int32"))?;
+    if interleave(&columns, table.cast::<PyArray2<i32>>()?.readwrite().as_slice_mut()?)? {
+        return Array::of_indices(&table);
+    }
     // NumPy's common type of `uint64` and a signed integer is a float, which would round the indices.
     if columns.iter().any(|column| matches!(column.ty, Type::I32 | Type::I64)) {
         columns = columns.into_iter().map(signed).collect::<PyResult<_>>()?;
@@ -66,6 +70,35 @@ fn table_of_axes<'py>(axes: &[Bound<'py, PyAny>], dimensions: usize) -> PyResult
     Array::of_indices(
         &numpy.call_method1("column_stack", (numpy.call_method1("broadcast_arrays", columns)?,))?,
     )
+}
+
+/// Fills the `table` with the `columns`, if their indices fit it. NumPy would pass over all of it for each, and take 64 bits.
+fn interleave(columns: &[Array], table: &mut [i32]) -> PyResult<bool> {
+    /// So many rows stay in the second-level cache.
+    const ROWS: usize = 16 << 10;
+    fn put<I: numpy::Element + Copy + TryInto<i32>>(
+        (column, first): (&Array, usize),
+        rows: &mut [i32],
+        (axis, axes): (usize, usize),
+    ) -> PyResult<bool> {
+        let (lent, mut fits) = (column.lend::<I>()?, true);
+        let put = |(row, &index): (&mut [i32], &I)| {
+            index.try_into().map_or_else(|_| fits = false, |it| row[axis] = it)
+        };
+        match lent.as_ref() {
+            [only] => rows.chunks_exact_mut(axes).zip(std::iter::repeat(only)).for_each(put),
+            all => rows.chunks_exact_mut(axes).zip(&all[first..]).for_each(put),
+        }
+        Ok(fits)
+    }
+    for (rows, first) in table.chunks_mut(ROWS * columns.len()).zip((0..).step_by(ROWS)) {
+        for (axis, column) in columns.iter().enumerate() {
+            if !with_index!(column.ty, put((column, first), rows, (axis, columns.len())))? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }
 
 fn signed(column: Array<'_>) -> PyResult<Array<'_>> {
