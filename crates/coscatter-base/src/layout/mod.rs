@@ -461,9 +461,21 @@ impl Layout {
         match has_strays {
             None => self.number(indices, first_index, first, out),
             Some(false) => Ok(()),
+            // A branch for each cell would be mispredicted at each stray.
             Some(true) => {
-                let mut strays = out.chunks_mut(1).zip(first..).filter(|(cell, _)| cell[0] == u64::MAX);
-                strays.try_for_each(|(cell, at)| self.number(indices, first_index, at, cell))
+                for (cells, first) in out.chunks_mut(64).zip((first..).step_by(64)) {
+                    let mut strays = 0_u64;
+                    for (at, &cell) in cells.iter().enumerate() {
+                        strays |= u64::from(cell == u64::MAX) << at;
+                    }
+                    while strays != 0 {
+                        let at = strays.trailing_zeros() as usize;
+                        let end = at + (strays >> at).trailing_ones() as usize;
+                        self.number(indices, first_index, first + at, &mut cells[at..end])?;
+                        strays &= strays.wrapping_add(1 << at);
+                    }
+                }
+                Ok(())
             }
         }
     }
