@@ -439,9 +439,9 @@ impl Merger {
         // Shared memory is never trusted with an index.
         writes.truncate(writes.len() / operand * operand);
         let to_key = key_of(context, bucket) - bucket.offset;
-        for whole in writes.chunks_exact_mut(operand) {
-            let first = whole[0].0.clamp(bucket.offset, end - 1) & !(operand as u64 - 1);
-            whole.iter_mut().zip(first + to_key..).for_each(|(write, key)| write.0 = key);
+        writes.iter_mut().for_each(|write| write.0 = write.0.max(bucket.offset).min(end - 1) + to_key);
+        for [value, payload] in if operand == 2 { writes.as_chunks_mut().0 } else { &mut [] } {
+            (value.0, payload.0) = (value.0 & !1, value.0 | 1);
         }
         let crowded = self.thin.add(
             context,
@@ -562,13 +562,13 @@ impl Merger {
         let (operand, mut places) =
             (context.spec.op.operand_entries() as u64, vec![0; writes.len().min(slots)]);
         let (mut last, mut first_slot) = (first, 0);
-        self.entries.clear();
-        self.entries.extend(writes.iter().map(|&(at, word)| {
+        self.entries.resize(writes.len(), Entry::default());
+        for (entry, &(at, word)) in self.entries.iter_mut().zip(writes) {
             let start = at & !(operand - 1);
             first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
             places[(first_slot + at - start) as usize] = at - first;
-            Entry { slot: (first_slot + at - start) as u16, word }
-        }));
+            *entry = Entry { slot: (first_slot + at - start) as u16, word };
+        }
         places.truncate((first_slot + operand) as usize);
         let mut table = tools.accumulators.take(context, slots, Use::Merging)?;
         table.add(&self.entries)?;

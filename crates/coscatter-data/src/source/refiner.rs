@@ -27,9 +27,11 @@ pub(super) struct Refiner {
     spans: Vec<Span>,
     most_made: usize,
     pages: Vec<Span>,
-    /// By position, and the thin ones by owner and offset.
     writes: Vec<Write>,
-    thin: Vec<Write>,
+    /// The owner and the offset of each, the entries of the thin ones by owner, and where each owner's end.
+    places: Vec<(Rank, u64)>,
+    thin: Vec<[Entry; 2]>,
+    ends: Vec<u32>,
     counts: Vec<u8>,
     sort: BucketSort,
     entries: Vec<Entry>,
@@ -65,30 +67,23 @@ impl Refiner {
                 pool.prefetch(&self.pages[at + 1..]);
                 // Shared memory is never trusted with an index, not even our own.
                 let read = |&[entry, at]: &[Entry; 2]| {
-                    (at.word.clamp(positions.start, positions.end - 1), entry.word)
+                    (at.word.max(positions.start).min(positions.end - 1), entry.word)
                 };
                 self.writes.extend(pool.entries(page.extent).as_chunks().0.iter().map(read));
             }
             effort += self.writes.len();
-            let (shift, bits) = (tiling.shift(), tiling.sweep_values().next_power_of_two().ilog2());
+            let (shift, ranks) = (tiling.shift(), tiling.layout().ranks());
             let first = u64::from(tiling.sweep(positions.start)) * tiling.sweep_values();
             // A thin bucket must stand for several tiles and writes, since each write takes twice the bytes.
-            let ranks = tiling.layout().ranks();
-            self.thin.clear();
+            self.ends.clear();
             if crowd > 0 && tiles >= 8 * ranks as u64 && self.writes.len() >= 2 * ranks {
-                self.find_thin(tiling, crowd, |(owner, offset)| {
-                    u64::from(owner.0) << bits | (offset - first)
-                });
+                self.find_thin(tiling, crowd);
             }
             // Thin writes come first, so that no page parts their entries.
-            let mut rewriter = Rewriter::new(&self.pages);
-            for same in self.sort.sort(&self.thin, bits).chunk_by(|a, b| a.0 >> bits == b.0 >> bits) {
-                let (owner, start) = (Rank((same[0].0 >> bits) as u32), same[0].0 >> bits << bits);
-                self.entries.clear();
-                self.entries.extend(same.iter().flat_map(|&(at, word)| {
-                    [word, first + (at - start)].map(|word| Entry { slot: 0, word })
-                }));
-                rewriter.write(pool, Tiling::THIN | tiling.position(owner, first), &self.entries, &mut spans);
+            let (mut rewriter, mut thin) = (Rewriter::new(&self.pages), 0);
+            for (owner, end) in (0..).map(Rank).zip(self.ends.iter().map(|&end| end as usize)) {
+                let entries = self.thin[std::mem::replace(&mut thin, end)..end].as_flattened();
+                rewriter.write(pool, Tiling::THIN | tiling.position(owner, first), entries, &mut spans);
             }
             let thin_spans = spans.len();
             for tile in self.sort.sort(&self.writes, shift).chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
@@ -98,7 +93,7 @@ impl Refiner {
                 rewriter.write(pool, start, &self.entries, &mut spans);
             }
             rewriter.release(pool);
-            self.most_made = made + self.thin.len().min(more) + spans.len() - thin_spans;
+            self.most_made = made + thin.min(more) + spans.len() - thin_spans;
         }
         // A crowded partition was sorted a part at a time.
         spans.sort_by_key(Span::order);
@@ -106,25 +101,38 @@ impl Refiner {
         Some(spans)
     }
 
-    /// Moves the writes of tiles that have less than a `crowd`, under their new `key`s. It counts by a hash, so a few of them stay.
-    fn find_thin(&mut self, tiling: &Tiling, crowd: u8, key: impl Fn((Rank, u64)) -> u64) {
+    /// Moves the writes of tiles that have less than a `crowd` to `thin`, in a counting sort. It counts by a hash, so a few of them stay.
+    fn find_thin(&mut self, tiling: &Tiling, crowd: u8) {
         let (bits, shift) = ((4 * self.writes.len() + 2).ilog2(), tiling.shift());
         let hash = move |write: &Write| {
             ((write.0 >> shift).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize
         };
         self.counts.clear();
         self.counts.resize(1 << bits, 0);
-        self.writes.iter().for_each(|it| self.counts[hash(it)] = self.counts[hash(it)].saturating_add(1));
-        self.thin.resize(self.writes.len(), (0, 0));
-        let (writes, thin, counts, mut kept) =
-            (&mut self.writes[..], &mut self.thin[..], &self.counts[..], 0);
-        for at in 0..writes.len() {
-            match counts[hash(&writes[at])] < crowd {
-                true => thin[at - kept] = (key(tiling.place(writes[at].0)), writes[at].1),
-                false => (writes[kept], kept) = (writes[at], kept + 1),
+        // The others count as those of one more rank.
+        let (counts, nobody) = (&mut self.counts[..], Rank(tiling.layout().ranks() as u32));
+        self.writes.iter().for_each(|it| counts[hash(it)] = counts[hash(it)].saturating_add(1));
+        self.ends.clear();
+        self.ends.resize(nobody.index() + 1, 0);
+        let (ends, len) = (&mut self.ends[..], self.writes.len().max(self.thin.len()));
+        self.thin.resize(len, Default::default());
+        self.places.resize(len, (nobody, 0));
+        for (write, place) in self.writes.iter().zip(&mut self.places) {
+            *place = if counts[hash(write)] < crowd { tiling.place(write.0) } else { (nobody, 0) };
+            ends[place.0.index()] += 1;
+        }
+        ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
+        let (writes, thin, mut kept) = (&mut self.writes[..], &mut self.thin[..], 0);
+        for (at, &(owner, offset)) in self.places[..writes.len()].iter().enumerate() {
+            if owner == nobody {
+                (writes[kept], kept) = (writes[at], kept + 1);
+            } else {
+                let end = &mut ends[owner.index()];
+                let [value, place] = &mut thin[*end as usize];
+                (value.word, place.word, *end) = (writes[at].1, offset, *end + 1);
             }
         }
-        self.thin.truncate(self.writes.len() - kept);
+        self.ends.pop();
         self.writes.truncate(kept);
     }
 }

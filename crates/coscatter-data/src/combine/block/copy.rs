@@ -74,7 +74,7 @@ impl Block {
 
     /// The most that the pages with set values take. A thick span may begin and end within a page.
     fn touched_page_bytes(&self) -> usize {
-        (self.slots.len() + 2 * self.spans.len()) * coscatter_os::page_size() + self.bits.len() * 64 * 8
+        (self.thin_values() + 2 * self.spans.len()) * coscatter_os::page_size() + self.bits.len() * 64 * 8
     }
 }
 

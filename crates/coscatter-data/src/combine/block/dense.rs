@@ -100,17 +100,17 @@ pub(super) enum View<'a, T> {
 
 /// Where the values of a thin span lie in it.
 #[derive(Clone, Copy)]
-pub(super) struct Slots<'a>(&'a [u16], Option<&'a Vec<u64>>);
+pub(super) struct Slots<'a>(&'a [u16], Option<&'a [u64]>);
 
 impl Slots<'_> {
     #[inline(always)]
     pub fn get(self, nth: usize) -> usize {
-        self.1.map_or(self.0[nth].into(), |far| far[nth] as usize)
+        self.1.map_or_else(|| self.0[nth].into(), |far| far[nth] as usize)
     }
 
     /// Each with its number.
     pub fn iter(self) -> impl Iterator<Item = (usize, usize)> {
-        (0..self.0.len()).map(move |nth| (nth, self.get(nth)))
+        (0..self.1.map_or(self.0.len(), <[u64]>::len)).map(move |nth| (nth, self.get(nth)))
     }
 
     /// The numbers of those in a `part`.
@@ -194,7 +194,10 @@ impl Block {
     }
 
     pub(super) fn slots_of(&self, first: usize, count: u16, far: u32) -> Slots<'_> {
-        Slots(&self.slots[first..][..count.into()], self.far.get(far as usize))
+        match self.far.get(far as usize) {
+            Some((page, _)) => Slots(&[], Some(&page[first..][..count.into()])),
+            None => Slots(&self.slots[first..][..count.into()], None),
+        }
     }
 
     /// Calls `look` with the span that begins at `start`.
@@ -208,9 +211,14 @@ impl Block {
         let seen = look(match span {
             Span::Thin { first, count, far } => {
                 let slots = self.slots_of(first, count, far);
-                let place = match dense {
-                    Some(dense) => Place::Dense { dense, start, slots },
-                    None => Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..count.into()]),
+                let place = match (self.far.get(far as usize), dense) {
+                    (Some((page, _)), _) => {
+                        Place::Packed(bytemuck::cast_slice(&page[first + usize::from(count)..]))
+                    }
+                    (None, Some(dense)) => Place::Dense { dense, start, slots },
+                    (None, None) => {
+                        Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..count.into()])
+                    }
                 };
                 View::Thin(slots, ThinValues(place))
             }
@@ -250,7 +258,7 @@ impl Block {
 
     /// Fresh zeros serve as the fill, if faulting in the touched pages is cheaper than writing all.
     pub(super) fn pages_for_slice(&self) -> Pages {
-        let cost_bytes = MAPPING_BYTES + (self.slots.len() + self.bits.len() / 8) * FAULT_BYTES;
+        let cost_bytes = MAPPING_BYTES + (self.thin_values() + self.bits.len() / 8) * FAULT_BYTES;
         if self.fill == [0; 2] && cost_bytes / 8 < self.dense_words() { Pages::Small } else { Pages::Huge }
     }
 

@@ -28,6 +28,7 @@ use coscatter_base::{Malformed, Spec, Subarray, Type};
 use coscatter_os::Allowance;
 use coscatter_os::cpu::at_full_speed;
 use coscatter_os::fork::{ProcessLock, SetOnce};
+use coscatter_os::memory::{Buffer, Freed};
 use dense::{Dense, Pages};
 use recycler::WeakRecycler;
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ const SPAN_VALUES: usize = 1 << 16;
 const THIN_RATIO: usize = u16::BITS as usize;
 /// A walk copies a span at a time, so one of far values has only so many.
 const FAR_VALUES: usize = 256;
+/// Their pages grow to two huge ones. Faulting in small ones would take as long as sorting the keys.
+const MOST_FAR_WORDS: usize = 2 * coscatter_os::HUGE_PAGE_BYTES / 8;
 /// Values stay packed up to one in so many of the block. It bounds what is copied, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
 /// Fewer values than these say too little about the rest of a block.
@@ -92,7 +95,9 @@ pub struct Block {
     spans: BTreeMap<u64, Span>,
     /// The lists of the thin spans.
     slots: Vec<u16>,
-    far: Vec<Vec<u64>>,
+    /// Pages with the places and then the values of each span of far ones, and how much of each is used.
+    far: Vec<(Buffer<u64>, usize)>,
+    far_values: usize,
     /// The bitmaps of the thick spans.
     bits: Vec<u64>,
     /// Locked for writing only to free it, once `dense` is set. Nobody ever waits for this lock: in a forked child
@@ -110,7 +115,7 @@ pub struct Block {
 
 #[derive(Clone, Copy, Debug)]
 enum Span {
-    /// Its list is `slots[first..][..count]`, unless there is a `far[far]`.
+    /// Its list begins at `first`: of `far[far]` if there is one, and else of `slots`.
     Thin { first: usize, count: u16, far: u32 },
     /// Its bitmap starts at `bits[first]`.
     Thick { first: usize, width: u32 },
@@ -140,6 +145,7 @@ impl Block {
             spans: BTreeMap::new(),
             slots: Vec::new(),
             far: Vec::new(),
+            far_values: 0,
             bits: Vec::new(),
             packed: RwLock::default(),
             dense: SetOnce::default(),
@@ -188,12 +194,7 @@ impl Block {
         let (mut slots, mut words) = (&run.slots[..], &run.words[..]);
         self.skip(offset, width, run)?;
         for (places, words) in run.places.chunks(FAR_VALUES).zip(words.chunks(FAR_VALUES)) {
-            let mut far = Vec::new();
-            reserve(&mut far, places.len()).and_then(|()| reserve(&mut self.far, 1))?;
-            far.extend(places.iter().map(|place| place - places[0]));
-            let span = (far.iter().copied(), words);
-            with_element!(self.word_type, T => self.add_thin::<T>((offset + places[0], self.far.len() as u32), span))?;
-            self.far.push(far);
+            with_element!(self.word_type, T => self.add_far::<T>(offset, places, words))?;
         }
         while let Some(&lowest) = slots.first().filter(|_| run.places.is_empty()) {
             let window = |slot: u32| slot as usize / SPAN_VALUES;
@@ -202,7 +203,7 @@ impl Block {
             let (start, width) = (offset + skipped, (width - skipped).min(SPAN_VALUES as u64) as usize);
             let span = (&slots[..count], &words[..count]);
             with_element!(self.word_type, T => if count * THIN_RATIO <= width {
-                self.add_thin::<T>((start, u32::MAX), (span.0.iter().map(|&slot| (slot as u16).into()), span.1))
+                self.add_thin::<T>(start, span)
             } else {
                 let fill = self.fill_from::<T>(start);
                 self.new_thick(start, width).map(|(values, bits)| spread(span, fill, values, bits))
@@ -285,18 +286,44 @@ impl Block {
         Ok(())
     }
 
-    /// Adds a thin span, of some places and their words.
+    /// Adds a thin span of any width, whose `places` count from `offset`.
+    fn add_far<T: Element>(&mut self, offset: u64, places: &[u64], words: &[u64]) -> Result<(), BlockError> {
+        let count = places.len();
+        if self.outgrows_packing(count) {
+            self.move_to_dense::<T>();
+        }
+        if self.far.last().is_none_or(|(page, used)| used + 2 * count > page.len()) {
+            let len = self.far_values.next_power_of_two().clamp(2 * count, MOST_FAR_WORDS);
+            reserve(&mut self.far, 1)?;
+            self.far.push((Buffer::zeroed(len, Freed::MayBeCached).ok_or(BlockError::NoMemory(8 * len))?, 0));
+        }
+        let far = self.far.len() - 1;
+        let (page, used) = &mut self.far[far];
+        let (list, values) = page[*used..].split_at_mut(count);
+        list.iter_mut().zip(places).for_each(|(it, place)| *it = place - places[0]);
+        let values = &mut bytemuck::cast_slice_mut(values)[..count];
+        values.iter_mut().zip(words).for_each(|(it, &word)| *it = T::from_word(word));
+        if let Some(all) = self.dense.get_mut().map(Dense::values_mut) {
+            places.iter().zip(values).for_each(|(place, value)| all[(offset + place) as usize] = *value);
+        }
+        self.spans
+            .insert(offset + places[0], Span::Thin { first: *used, count: count as u16, far: far as u32 });
+        (*used, self.far_values) = (*used + 2 * count, self.far_values + count);
+        Ok(())
+    }
+
+    /// Adds a thin span. Only the low 16 bits of its slots count.
     fn add_thin<T: Element>(
         &mut self,
-        (start, far): (u64, u32),
-        span: (impl Iterator<Item = u64> + Clone, &[u64]),
+        start: u64,
+        (slots, words): (&[u32], &[u64]),
     ) -> Result<(), BlockError> {
-        let (first, count) = (self.slots.len(), span.1.len());
+        let (first, count, slots) = (self.slots.len(), words.len(), slots.iter().map(|&slot| slot as u16));
         if self.outgrows_packing(count) {
             self.move_to_dense::<T>();
         }
         reserve(&mut self.slots, count)?;
-        let entries = span.0.clone().zip(span.1).map(|(place, &word)| (place as usize, T::from_word(word)));
+        let entries = slots.clone().zip(words).map(|(place, &word)| (place as usize, T::from_word(word)));
         if let Some(dense) = self.dense.get_mut() {
             let values = &mut dense.values_mut()[start as usize..];
             entries.for_each(|(place, value)| values[place] = value);
@@ -305,8 +332,8 @@ impl Block {
             let values = grow(&mut packed.thin, first, count)?;
             values.iter_mut().zip(entries).for_each(|(place, (_, value))| *place = value);
         }
-        self.slots.extend(span.0.map(|place| place as u16));
-        self.spans.insert(start, Span::Thin { first, count: count as u16, far });
+        self.slots.extend(slots);
+        self.spans.insert(start, Span::Thin { first, count: count as u16, far: u32::MAX });
         Ok(())
     }
 
@@ -341,7 +368,11 @@ impl Block {
 
     /// How many values it holds while they are packed.
     pub(crate) fn packed_values(&self) -> usize {
-        self.slots.len() + self.bits.len() * 64
+        self.thin_values() + self.bits.len() * 64
+    }
+
+    fn thin_values(&self) -> usize {
+        self.slots.len() + self.far_values
     }
 
     fn outgrows_packing(&self, more: usize) -> bool {

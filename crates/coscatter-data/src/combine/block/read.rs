@@ -96,7 +96,7 @@ impl Block {
             #[inline(always)]
             || count_ones(&self.bits),
         );
-        (self.slots.len() + in_bitmaps) as u64
+        (self.thin_values() + in_bitmaps) as u64
     }
 
     /// The touched values from position `from` on, with their positions, in order.
