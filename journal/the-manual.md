@@ -36,7 +36,7 @@ a negative index could not be skipped.
 | guarantees: durability, bare mode, damaged stores, failing disks | guarantees | reference: stores |
 | guarantees: known violations | known issues, which had them all already | |
 | guarantees: the tests | | [tests/README.md](../tests/README.md) |
-| known issues | known issues. All 36 stand, in 31 rows: the two of leftover processes, the three of Python's `local`, the two of its signal handlers and two of Fortran's `pack` are merged | |
+| known issues | known issues. Three of the 36 [were fixed](drains.md): the takeover of rank 0 with a restarting holder, and both of drains. The rest stand, in 28 rows: the two of leftover processes, the three of Python's `local`, the two of its signal handlers and two of Fortran's `pack` are merged | |
 | launchers | running | reference: launching; the top of job.sbatch |
 | observing | observing | help: status, report; the comments of `Stats` |
 | porting: MPI, PETSc, Fortran, what changes | porting | examples/porting; coscatter.f90; reference: calls (threads, inputs) |
