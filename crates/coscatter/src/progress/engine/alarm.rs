@@ -16,6 +16,8 @@ const NO_DATA: EventData = EventData::new_u64(0);
 const NEVER: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 /// A timer that is further off than this is left running. A round that outlasts it does not mind one waking.
 const NEAR: Duration = Duration::from_millis(3);
+/// Sleeps are rounded up to whole milliseconds, so one deadline comes as times that differ by up to this.
+const SLACK: Duration = Duration::from_millis(1);
 
 pub(super) struct Alarm {
     both: OwnedFd,
@@ -36,9 +38,13 @@ impl Alarm {
         Ok(Alarm { both, traffic, timer, rings_at: u64::MAX.into(), made: Instant::now() })
     }
 
-    /// Replaces the time at which it rings.
+    /// Replaces the time at which it rings, unless that is far off and hardly changes, as after most wakings by traffic.
     pub fn set(&self, after: Duration) -> io::Result<()> {
-        self.rings_at.store(self.time_after(after), Relaxed);
+        let rings_at = self.time_after(after);
+        if after > NEAR && rings_at.abs_diff(self.rings_at.load(Relaxed)) < SLACK.as_nanos() as u64 {
+            return Ok(());
+        }
+        self.rings_at.store(rings_at, Relaxed);
         // To the kernel, zero means never.
         self.set_timer(after.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?)
     }

@@ -8,7 +8,10 @@ use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::Time;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// Reading the scheduler's account costs as much as a sleep does, so one reading serves for all within this time.
+const BETWEEN_READINGS: Duration = Duration::from_millis(16);
 
 /// Cuts the engine's time into turns, each from the end of the last or of a sleep.
 #[derive(Default)]
@@ -30,25 +33,44 @@ impl Demand {
 }
 
 /// The scheduler's account of one thread. Without it, as under a sandbox that hides `/proc`, no wait is seen.
-pub(super) struct RunQueue(Option<CloseOnFork<File>>);
+pub(super) struct RunQueue {
+    file: Option<CloseOnFork<File>>,
+    /// The last reading, and when it was taken.
+    runnable: Option<Duration>,
+    read_at: Instant,
+    /// Since then, from each falling asleep until it ran again.
+    slept: Duration,
+}
 
 impl RunQueue {
     pub fn of_this_thread() -> RunQueue {
-        RunQueue(CloseOnFork::open(|| File::open("/proc/thread-self/schedstat")).ok())
+        let file = CloseOnFork::open(|| File::open("/proc/thread-self/schedstat")).ok();
+        let queue = RunQueue { file, runnable: None, read_at: Instant::now(), slept: Duration::ZERO };
+        RunQueue { runnable: queue.read(), ..queue }
     }
 
-    /// Runs `sleep`, and gives how long the thread waited for a core meanwhile.
-    pub fn wait_after(&self, sleep: impl FnOnce()) -> Duration {
-        let before = self.waited();
+    /// Runs `sleep`, and gives how long the thread has waited for a core after it and those before it, or for now nothing.
+    pub fn wait_after(&mut self, sleep: impl FnOnce()) -> Duration {
+        let began = Instant::now();
         sleep();
-        self.waited().zip(before).map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before))
+        let now = Instant::now();
+        self.slept += now - began;
+        if now < self.read_at + BETWEEN_READINGS {
+            return Duration::ZERO;
+        }
+        let (slept, before) = (std::mem::take(&mut self.slept), self.runnable);
+        let awake = (now - self.read_at).saturating_sub(slept);
+        (self.runnable, self.read_at) = (self.read(), now);
+        let waited = |(after, before): (Duration, Duration)| after.saturating_sub(before + awake).min(slept);
+        self.runnable.zip(before).map_or(Duration::ZERO, waited)
     }
 
-    /// The second of the file's three numbers.
-    fn waited(&self) -> Option<Duration> {
+    /// How long the thread has run and has waited to: the first two of the file's three numbers.
+    fn read(&self) -> Option<Duration> {
         let mut text = [0; 64];
-        let length = self.0.as_ref()?.read_at(&mut text, 0).ok()?;
-        Some(Duration::from_nanos(str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
+        let length = self.file.as_ref()?.read_at(&mut text, 0).ok()?;
+        let numbers = str::from_utf8(&text[..length]).ok()?.split(' ');
+        numbers.take(2).map(|nanos| nanos.parse().ok().map(Duration::from_nanos)).sum()
     }
 }
 
@@ -58,7 +80,6 @@ mod tests {
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
     use std::sync::atomic::AtomicBool;
     use std::sync::atomic::Ordering::Relaxed;
-    use std::time::Instant;
 
     #[test]
     fn turns_with_work_count_with_the_gaps_before_them_but_sleeps_and_empty_looks_do_not() {
@@ -72,7 +93,8 @@ mod tests {
 
     #[test]
     fn the_wait_for_a_core_that_another_thread_holds_is_seen_and_the_sleep_is_not() {
-        let (queue, mut core, is_over) = (RunQueue::of_this_thread(), CpuSet::new(), AtomicBool::new(false));
+        let (mut queue, mut core, is_over) =
+            (RunQueue::of_this_thread(), CpuSet::new(), AtomicBool::new(false));
         let (began, nap) = (Instant::now(), Duration::from_millis(20));
         let waited = queue.wait_after(|| std::thread::sleep(nap));
         assert!(waited + nap / 2 <= began.elapsed(), "{waited:?}");

@@ -62,7 +62,7 @@ impl Shared {
     pub fn run(&self, logs: &mut Logs) -> End {
         spare::make_room();
         let mut logs_checked = Instant::now();
-        let (run_queue, mut waited) = (RunQueue::of_this_thread(), Duration::ZERO);
+        let (mut run_queue, mut waited) = (RunQueue::of_this_thread(), Duration::ZERO);
         loop {
             if logs_checked.elapsed() > LOGS_CHECK {
                 logs.give_way();
