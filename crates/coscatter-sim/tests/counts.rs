@@ -233,6 +233,15 @@ fn after_a_wide_round_counts_go_beside_the_entries_and_take_fewer_hops() {
     }
 }
 
+/// A rank has 16 writes for the mean host, which is its share of the link, and so more for many.
+#[test]
+fn a_tiny_even_round_of_many_ranks_needs_no_plan_but_a_hot_spot_or_a_larger_one_does() {
+    let mut job = Job::new((64, 8), Policy::Adaptive);
+    job.round(Pattern::Halo, 0, 500);
+    let loads = [(Pattern::Calm, 1000), (Pattern::Storm(11), 1000), (Pattern::Calm, 5000)];
+    assert_eq!(loads.map(|(pattern, writes)| job.round(pattern, writes, 500).had_plan), [false, true, true]);
+}
+
 #[test]
 fn a_hot_spot_is_not_caught_without_a_plan() {
     let counts = Job::new((64, 2), Policy::Direct).round(Pattern::Storm(11), 4000, 2000);

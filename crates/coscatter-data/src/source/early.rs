@@ -17,6 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) const MOST_VALUES: usize = 256 << 10;
 /// What a link of a gigabit takes in about the time that a plan for so few entries does.
 const LINK_ENTRIES: usize = 8 << 10;
+/// A plan takes longer with each rank. So however many share a link, one with a tiny input may send it so many entries.
+const LEAST_SHARE: usize = 64;
+const TINY_ENTRIES: usize = 4 << 10;
 /// What a merger adds in about the time of a plan. A link that is known to be fast is trusted with as much.
 const MERGER_ENTRIES: usize = 512 << 10;
 /// It keeps a rank's report short, and has room for the 27 hosts that a brick of a 3-D grid can write to.
@@ -70,16 +73,19 @@ impl Neighbourhood {
         // A halo may never fill its link, and so never show it to be fast. The first one that does shows it to be slow.
         let [for_neighbour, for_link] = [may_be_fast, is_known_fast]
             .map(|is_fast| if is_fast { for_merger } else { LINK_ENTRIES.min(for_merger) });
-        let stays_at_home = 2 * by_local_rank.iter().sum::<usize>() >= by_host.values().sum();
+        let all_entries: usize = by_host.values().sum();
+        let least_share = if all_entries <= TINY_ENTRIES { LEAST_SHARE } else { 0 };
+        let share = (for_link / topology.size()).max(least_share.min(for_merger / topology.size()));
+        let stays_at_home = 2 * by_local_rank.iter().sum::<usize>() >= all_entries;
         let is_local = stays_at_home || by_host.keys().all(|host| self.hosts.contains(host));
         let own = std::mem::take(&mut by_local_rank[topology.local_rank(context.me())]);
         by_host.iter().any(|(host, &entries)| match (is_local, *host == context.host) {
             (true, true) => by_local_rank.iter().any(|&entries| entries > for_merger / near),
             (true, false) if self.hosts.contains(host) => entries > for_neighbour / self.fan_in.max(1),
-            (_, false) => entries > for_link / topology.size(),
+            (_, false) => entries > share,
             // It counts as if it crossed the link, so that a hot host's own ranks are sampled, as the rest are.
             // What stays with this rank is never combined. In other ranks' lots, the same hot cells would be.
-            (false, true) => entries - own + own / LEAST_REPEATS > for_link / topology.size(),
+            (false, true) => entries - own + own / LEAST_REPEATS > share,
         })
     }
 }
