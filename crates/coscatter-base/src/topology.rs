@@ -116,6 +116,8 @@ impl Roster {
 pub struct Topology {
     /// By rank: its host, and its local rank among that host's ranks.
     places: Vec<(Host, u32)>,
+    /// By rank: how it shares its host's connections. Each bucket asks, and the answer takes four divisions.
+    sharing: Vec<Sharing>,
     members: Vec<Vec<Rank>>,
     partners: Vec<Rank>,
     voters: Vec<Rank>,
@@ -124,12 +126,28 @@ pub struct Topology {
     far_arity: usize,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Sharing {
+    /// How many bring each other host's bulk to the rank's host.
+    connections: u32,
+    /// See [`Topology::place_at_connection`].
+    place: u32,
+    sharers: u32,
+}
+
 impl Topology {
     /// From each rank's host, in rank order.
     pub fn new<Name: Ord>(hosts: impl IntoIterator<Item = Name>) -> Topology {
         let (places, members) = grouped(hosts);
         let far_arity = far_arity(members.len());
+        let sharing = places.iter().map(|&(host, local_rank)| {
+            let ranks = members[host.index()].len() as u32;
+            let connections = (ranks / ranks_a_connection(members.len()) as u32).max(1);
+            let sharers = (ranks - local_rank % connections).div_ceil(connections);
+            Sharing { connections, place: local_rank / connections, sharers }
+        });
         Topology {
+            sharing: sharing.collect(),
             partners: partners(&members),
             voters: voters(&members),
             places,
@@ -184,7 +202,7 @@ impl Topology {
 
     /// How many ranks of a host share each connection to another, if it has so many.
     pub fn ranks_a_connection(&self) -> usize {
-        self.hosts().div_ceil(GATEWAY_PEERS)
+        ranks_a_connection(self.hosts())
     }
 
     /// The ends of the connection that carries the bulk of host `from` for `to`: one on that host, and one on the host of `to`.
@@ -192,23 +210,16 @@ impl Topology {
     /// Among few hosts each rail is one, so that all cores share the copying. Among many there is one for each pair of hosts,
     /// which a host's ranks take in turn. Hosts of equal size use the same connection both ways.
     pub fn gateways(&self, from: Host, to: Rank) -> [Rank; 2] {
-        let ((place, sharers), host) = (self.place_at_connection(to), self.host(to));
-        let [turn, place] =
-            [(from.0 + host.0) % sharers, place].map(|nth| nth as usize * self.connections(host));
+        let (Sharing { connections, place, sharers }, host) = (self.sharing[to.index()], self.host(to));
+        let [turn, place] = [(from.0 + host.0) % sharers, place].map(|nth| (nth * connections) as usize);
         let far = self.members(host)[self.local_rank(to) - place + turn];
         [self.aggregator(from, far), far]
     }
 
-    /// How many connections bring each other host's bulk to `host`.
-    fn connections(&self, host: Host) -> usize {
-        (self.members(host).len() / self.ranks_a_connection()).max(1)
-    }
-
     /// The place of `rank` among the ranks of its host that share its connections, and their number.
     pub fn place_at_connection(&self, rank: Rank) -> (u32, u32) {
-        let (host, local_rank) = self.places[rank.index()];
-        let (ranks, connections) = (self.members(host).len() as u32, self.connections(host) as u32);
-        (local_rank / connections, (ranks - local_rank % connections).div_ceil(connections))
+        let Sharing { place, sharers, .. } = self.sharing[rank.index()];
+        (place, sharers)
     }
 
     /// The far ends of the connections by which `rank` sends bulk.
@@ -279,6 +290,10 @@ impl Topology {
     pub fn voters(&self) -> Vec<Rank> {
         self.voters.clone()
     }
+}
+
+fn ranks_a_connection(hosts: usize) -> usize {
+    hosts.div_ceil(GATEWAY_PEERS)
 }
 
 /// The least arity that gives the tree over `hosts` two levels, or else its fewest. journal/flatter-tree.md has the figures.

@@ -78,54 +78,60 @@ pub(crate) fn entrance(context: &Context, merger: Rank, keeper: Rank) -> Option<
 ///
 /// Results have no credit. So a far end is left out if it could not hold all of them for a keeper that has stopped.
 pub(crate) fn entrances(context: &Context) -> BTreeMap<Rank, usize> {
-    let mut bytes = BTreeMap::<Rank, usize>::new();
-    for (owner, merger, values) in
-        context.routes.moves().take_while(|_| context.topology().ranks_a_connection() > 1)
-    {
+    if context.topology().ranks_a_connection() == 1 {
+        return BTreeMap::new();
+    }
+    let mut bytes = vec![0_usize; context.topology().size()];
+    for (owner, merger, values) in context.routes.moves() {
         for far in context.keepers(owner).filter_map(|keeper| entrance(context, merger, keeper)) {
-            let sum = bytes.entry(far).or_default();
+            let sum = &mut bytes[far.index()];
             *sum = sum.saturating_add((values as usize).saturating_mul(8));
         }
     }
-    bytes.retain(|_, bytes| *bytes <= context.result_limit_bytes() / 4 * 3);
-    bytes
+    let fitting = 1..=context.result_limit_bytes() / 4 * 3;
+    context.topology().ranks().zip(bytes).filter(|(_, bytes)| fitting.contains(bytes)).collect()
 }
 
-/// The hosts for which a source has little, and the way that it takes to each. `routed` is all that it has, with the mergers.
-pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> BTreeMap<Host, Stage> {
+/// By host: the way that a source takes to it, if it has little for it. `routed` is all that it has, with the mergers.
+pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> Vec<Option<Stage>> {
     let (topology, job_config, near) =
         (context.topology(), &context.settings.job_config, context.neighbours().len());
-    let mut mergers = BTreeMap::<Rank, (usize, usize)>::new();
-    for same in routed.chunk_by(|a, b| a.0.position == b.0.position).filter(|it| !context.is_near(it[0].1)) {
-        let (bytes, records) = mergers.entry(same[0].1).or_default();
+    let buckets = routed.chunk_by(|a, b| a.0.position == b.0.position);
+    let mut records = Vec::from_iter(buckets.filter(|it| !context.is_near(it[0].1)).map(|same| {
         let entries: usize = same.iter().map(|(span, _)| span.extent.len as usize).sum();
-        (*bytes, *records) = (*bytes + entries * size_of::<Entry>() + Header::MOST_BYTES, *records + 1);
-    }
+        (same[0].1, entries * size_of::<Entry>() + Header::MOST_BYTES)
+    }));
+    records.sort_unstable_by_key(|&(merger, _)| merger);
     // By host: the bytes for it, and whether each of its mergers could hold as much from every source.
-    let mut hosts = BTreeMap::<Host, (usize, bool)>::new();
-    for (merger, (bytes, records)) in mergers {
-        let (all, fit) = hosts.entry(topology.host(merger)).or_insert((0, true));
+    let (mut by_host, of_merger) =
+        (vec![(0, true); topology.hosts()], job_config.thin_bytes() / topology.size());
+    for same in records.chunk_by(|a, b| a.0 == b.0) {
+        let (all, fit) = &mut by_host[topology.host(same[0].0).index()];
+        let bytes: usize = same.iter().map(|&(_, bytes)| bytes).sum();
         *all += bytes;
-        *fit &= bytes + records * WAITING_RECORD_BYTES <= job_config.thin_bytes() / topology.size();
+        *fit &= bytes + same.len() * WAITING_RECORD_BYTES <= of_merger;
     }
     let sizes = (0..topology.hosts()).map(|host| topology.members(Host(host as u32)).len());
     let largest = sizes.max().unwrap_or(1);
-    hosts.retain(|_, &mut (bytes, fit)| fit && bytes <= RAIL_BYTES.min(GATEWAY_BYTES / near));
+    let little = 1..=RAIL_BYTES.min(GATEWAY_BYTES / near);
+    let if_little = |(host, (bytes, fit))| (fit && little.contains(&bytes)).then_some((Host(host), bytes));
+    let hosts = Vec::from_iter((0..).zip(by_host).filter_map(if_little));
 
-    let (row_hosts, bytes) = (row_hosts(context), hosts.values().map(|&(bytes, _)| bytes).sum::<usize>());
+    let (row_hosts, bytes) = (row_hosts(context), hosts.iter().map(|&(_, bytes)| bytes).sum::<usize>());
     let relays_pay = topology.hosts() >= FEWEST_HOSTS_FOR_RELAYS
         && hosts.len() > 2 * row_hosts
         && bytes * near <= RELAYED_BYTES * hosts.len();
     // A relay serves its row and one host of a short one. The first rank at the far end takes in a whole column's.
     let of_relay = job_config.relay_bytes() / 2 / (largest * (row_hosts + 2));
-    let (mut relayed, mut ways) = (BTreeMap::<Rank, usize>::new(), BTreeMap::new());
-    for (host, (bytes, _)) in hosts {
-        let load = relayed.entry(relay(context, host)).or_default();
+    let (mut relayed, mut ways) = (vec![0; row_hosts], vec![None; topology.hosts()]);
+    for (host, bytes) in hosts {
+        // Each column has its relay.
+        let load = &mut relayed[host.index() % row_hosts];
         if relays_pay && *load + bytes <= of_relay && bytes * (row_hosts + 1) <= of_relay {
             *load += bytes;
-            ways.insert(host, Stage::Relay);
+            ways[host.index()] = Some(Stage::Relay);
         } else {
-            ways.insert(host, Stage::Gateway);
+            ways[host.index()] = Some(Stage::Gateway);
         }
     }
     ways

@@ -59,6 +59,8 @@ pub struct Routes {
     pub tiling: Tiling,
     /// In the order of their cells.
     moves: Vec<Move>,
+    /// By owner, and one more: how many of those are from earlier blocks. Empty if there are none.
+    earlier_moves: Vec<u32>,
     most_moved_slots: u64,
     /// The merged entries that a plan with moves expects for one merger.
     share: Option<f64>,
@@ -67,7 +69,7 @@ pub struct Routes {
 impl Routes {
     /// Every tile is merged by its owner.
     pub fn direct(tiling: Tiling) -> Routes {
-        Routes { tiling, moves: Vec::new(), most_moved_slots: 0, share: None }
+        Routes { tiling, moves: Vec::new(), earlier_moves: Vec::new(), most_moved_slots: 0, share: None }
     }
 
     /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
@@ -102,7 +104,16 @@ impl Routes {
         }
         let share =
             (plan.entries > 0 && !moves.is_empty()).then(|| plan.entries as f64 / layout.ranks() as f64);
-        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0), share })
+        let mut earlier_moves = vec![0; if moves.is_empty() { 0 } else { layout.ranks() + 1 }];
+        moves.iter().for_each(|moved| earlier_moves[moved.owner.index()] += 1);
+        earlier_moves.iter_mut().fold(0, |earlier, own| earlier + std::mem::replace(own, earlier));
+        Ok(Routes {
+            tiling,
+            moves,
+            earlier_moves,
+            most_moved_slots: taken.into_values().max().unwrap_or(0),
+            share,
+        })
     }
 
     /// Whether every tile is merged by its owner.
@@ -119,12 +130,12 @@ impl Routes {
     #[inline]
     pub fn range(&self, owner: Rank, offset: u64) -> Option<(Range<u64>, Rank)> {
         let values = Some(self.tiling.layout().values_of(owner)).filter(|&values| offset < values)?;
-        let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offset));
-        let of_owner = |at: usize| self.moves.get(at).filter(|it| it.owner == owner);
-        Some(match of_owner(at) {
+        let moves = self.moves_from(owner);
+        let at = moves.partition_point(|it| it.offsets.end <= offset);
+        Some(match moves.get(at) {
             Some(moved) if moved.offsets.contains(&offset) => (moved.offsets.clone(), moved.merger),
             next => {
-                let start = of_owner(at.wrapping_sub(1)).map_or(0, |before| before.offsets.end);
+                let start = moves.get(at.wrapping_sub(1)).map_or(0, |before| before.offsets.end);
                 (start..next.map_or(values, |next| next.offsets.start), owner)
             }
         })
@@ -175,7 +186,7 @@ impl Routes {
     /// The plan has balanced merged entries. As they are, those of a block that it relieves would overload their mergers.
     /// So would those of a few hot cells, which it has left with their owner.
     pub fn overloading_entries(&self, bucket: &Bucket, hosts: usize) -> Option<usize> {
-        if self.moves_from(bucket.owner).next().is_some() {
+        if !self.moves_from(bucket.owner).is_empty() {
             return Some(0);
         }
         let layout = self.tiling.layout();
@@ -183,9 +194,9 @@ impl Routes {
         Some((self.share? / hosts as f64 * (part + SPARE_SHARE)) as usize)
     }
 
-    fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {
-        let first = self.moves.partition_point(|it| it.owner < owner);
-        self.moves[first..].iter().take_while(move |it| it.owner == owner)
+    fn moves_from(&self, owner: Rank) -> &[Move] {
+        let ends = self.earlier_moves.get(owner.index()..).and_then(<[u32]>::first_chunk);
+        ends.map_or(&[], |&[first, end]| &self.moves[first as usize..end as usize])
     }
 
     /// The cells of `owner`'s block that others merge, in order.
@@ -197,12 +208,12 @@ impl Routes {
             end: cell(it.offsets.end),
             merger: it.merger,
         };
-        self.moves_from(owner).map(range).collect()
+        self.moves_from(owner).iter().map(range).collect()
     }
 
     /// The memory that the table takes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.moves[..])
+        size_of_val(&self.moves[..]) + size_of_val(&self.earlier_moves[..])
     }
 }
 

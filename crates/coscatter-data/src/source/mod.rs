@@ -57,7 +57,7 @@ use partitioner::Partitioner;
 use passes::{Passes, Supply};
 use pool::Pool;
 use radix::Buffer;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use stripes::Claims;
 
@@ -100,7 +100,7 @@ struct Lot {
     /// By bucket, each with its merger.
     routed: Vec<(Span, Rank)>,
     /// Its ways to the hosts for which it has little, once it is counted.
-    thin: Option<BTreeMap<Host, Stage>>,
+    thin: Option<Vec<Option<Stage>>>,
     /// It has been handed over before there was a plan.
     has_left: bool,
 }
@@ -454,7 +454,7 @@ impl Source {
     /// Chooses the ways, and tells the tally what each relay, each merger and each owner has to expect.
     fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
         let is_everything = !self.has_handed_over && !self.needs_pages();
-        let thin = if is_everything { gateway::thin_ways(context, &lot.routed) } else { BTreeMap::new() };
+        let thin = gateway::thin_ways(context, if is_everything { &lot.routed } else { &[] });
         for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
             let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
             let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum::<u64>();
@@ -468,7 +468,7 @@ impl Source {
                 context.keepers(owner).for_each(|keeper| tally.add(Step::Moved, keeper, entries));
             }
             let host = context.topology().host(merger);
-            if thin.get(&host) == Some(&Stage::Relay) {
+            if thin[host.index()] == Some(Stage::Relay) {
                 tally.add(Step::Relay, gateway::relay(context, host), entries);
                 outbox.stats.entries_relayed += entries;
             }
@@ -484,7 +484,7 @@ impl Source {
         let mut lists = vec![Stage::ALL.map(|_| Vec::new()); context.neighbours().len()];
         for spans in buckets {
             let merger = spans[0].1;
-            let thin = lot.thin.as_ref().and_then(|thin| thin.get(&context.topology().host(merger)).copied());
+            let thin = lot.thin.as_ref().and_then(|thin| thin[context.topology().host(merger).index()]);
             let (reader, stage) = gateway::reader(context, thin, merger);
             lists[context.topology().local_rank(reader)][stage as usize]
                 .extend(spans.iter().map(|&(span, _)| span));
