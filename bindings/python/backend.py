@@ -4,6 +4,7 @@ The command is the native program, so it starts no interpreter, and no rank maps
 """
 
 import json
+import os
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -12,6 +13,8 @@ from typing import Any
 
 import maturin
 from maturin import *  # noqa: F403
+
+os.environ["MATURIN_NO_MISSING_BUILD_BACKEND_WARNING"] = "1"
 
 # maturin packs this folder's files as the wheel's programs, and follows links.
 COMMAND = Path("coscatter._native.data/scripts/coscatter")
