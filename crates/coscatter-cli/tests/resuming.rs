@@ -250,7 +250,7 @@ fn follow(command: &str) {
     assert!(Command::new("sh").args(["-c", command]).status().unwrap().success(), "{command}");
 }
 
-const AS_RELEASED: &str = "cd $COSCATTER_STORE; [ $COSCATTER_RANK != 0 ] || { \
+const AS_RELEASED: &str = "cd \"$COSCATTER_STORE\" || exit; [ $COSCATTER_RANK != 0 ] || { \
     find . -name 'launch-*' -delete -o -name 'used-by-*' -delete; touch close-1-by-0123456789abcdef; }; exit 3";
 
 #[test]
