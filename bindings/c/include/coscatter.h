@@ -785,17 +785,13 @@ coscatter_status coscatter_pattern_gather(const struct coscatter_pattern *patter
 // Collective: coscatter_refuse, for a caller that has only the pattern at hand.
 coscatter_status coscatter_pattern_refuse(const struct coscatter_pattern *pattern, const char *why);
 
-<<<<<<< HEAD
 // Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
 coscatter_status coscatter_refuse_with(const struct coscatter_world *world,
                                        const struct coscatter_pattern *pattern,
                                        const char *why,
                                        const struct coscatter_options *options);
 
-// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
-=======
 // Gives the memory that a pattern holds between rounds. Rust's `Pattern::bytes` says how much that can be.
->>>>>>> aeb6b2b3 (Rewrite the user documents as a short manual, and run its examples)
 coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern, size_t *bytes);
 
 // Releases a pattern.
