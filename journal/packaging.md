@@ -30,7 +30,7 @@ Our generated file differs from the original in five lines of code, all in how t
 
 ## One build for all packages
 
-Cargo picks features for each choice of packages. The only differences between the C library, the command and the Python module were `pipe` of rustix and three features of `syn`.
+Cargo picks features for each choice of packages. The only differences between the C library, the command and the Python module were `pipe` of rustix, `default` of `once_cell` (which we overlooked at first) and three features of `syn`.
 But `syn` is below serde's macros, so all of our crates were compiled again for the wheel. Now the Python package depends on the command's crate, and the C library asks for those features.
 
 ## The check
