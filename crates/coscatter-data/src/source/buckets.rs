@@ -75,17 +75,18 @@ pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) ->
 }
 
 impl Cutter {
-    /// Appends to `out` the spans of the combined entries, or the same ones if that would not shorten them.
+    /// Combines the first `spans` of a tile, and appends to `out` what each of its `buckets` gets of them.
+    ///
+    /// Says how many: none, if that would not shorten them.
     pub fn combine(
         &mut self,
         context: &Context,
         (pool, accumulators): (&mut Pool, &mut Accumulators),
-        spans: &[Span],
+        (buckets, spans): (&[Bucket], &[Span]),
         out: &mut Vec<Span>,
-    ) -> Result<(), ExchangeError> {
+    ) -> Result<usize, ExchangeError> {
         if context.budget.source_has_no_table {
-            out.extend(spans);
-            return Ok(());
+            return Ok(0);
         }
         let mut table = accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?;
         let (mut added, mut count) = (0, 0);
@@ -101,19 +102,28 @@ impl Cutter {
         if self.entries.capacity() < tile {
             self.entries = vec![Entry { slot: u16::MAX, word: 0 }; tile];
         }
-        self.entries.clear();
         if table.drain(most, &mut self.run) && self.run.entries() <= most {
-            self.run.append_to(&mut self.entries);
-            let mut rest = Rewriter::new(&spans[..added]);
-            rest.write(pool, spans[0].position, &self.entries, out);
+            let (run, mut rest) = (&self.run, Rewriter::new(&spans[..added]));
+            let mut parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots, &run.extra_words)];
+            let first_slot = |bucket: &Bucket| (bucket.position - buckets[0].position) as u32;
+            for (nth, bucket) in buckets.iter().enumerate() {
+                let (first, end) = (first_slot(bucket), buckets.get(nth + 1).map_or(u32::MAX, first_slot));
+                let entry = |(&slot, &word): (&u32, &u64)| Entry { slot: (slot - first) as u16, word };
+                self.entries.clear();
+                for (slots, words) in &mut parts {
+                    let count = slots.partition_point(|&slot| slot < end);
+                    self.entries.extend(slots[..count].iter().zip(*words).map(entry));
+                    (*slots, *words) = (&slots[count..], &words[count..]);
+                }
+                rest.write(pool, bucket.position, &self.entries, out);
+            }
             rest.release(pool);
-            out.extend(&spans[added..]);
         } else {
             table.clear();
-            out.extend(spans);
+            added = 0;
         }
         accumulators.put(context, table, Use::Combining, false);
-        Ok(())
+        Ok(added)
     }
 
     /// A counting sort by bucket. It appends the spans of each to `out`, with slots that count from the bucket's start.
@@ -126,7 +136,7 @@ impl Cutter {
         out: &mut Vec<Span>,
     ) {
         self.numbers.clear();
-        for (number, bucket) in buckets.iter().enumerate() {
+        for (number, bucket) in buckets.iter().enumerate().filter(|_| !spans.is_empty()) {
             self.numbers.resize(self.numbers.len() + bucket.width, number as u16);
         }
         while !spans.is_empty() {

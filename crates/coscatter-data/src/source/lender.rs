@@ -4,7 +4,7 @@
 //!
 //! Invariant: no more than a window of spans has been sent to a stage and not been returned.
 
-use super::pool::Pool;
+use super::pool::{Pool, SPANS_AHEAD};
 use crate::flow::context::Context;
 use crate::flow::message::{Extent, Handoff, Message, Span, Stage, begin_record};
 use crate::flow::outbox::Outbox;
@@ -13,8 +13,6 @@ use std::collections::VecDeque;
 
 /// The spans in one list, so that a message passes a ring in one piece.
 const MOST_SPANS: usize = 4096;
-/// A page's account has left the cache when it comes back, so it is fetched so many spans earlier.
-const SPANS_AHEAD: usize = 16;
 
 /// The spans of a lot that have not been sent, with the sweep before which that lot closes all.
 type Unsent = (VecDeque<Span>, u32);
@@ -56,7 +54,7 @@ impl Lender {
             }
             for _ in 0..count {
                 if let (Some(extent), Some(pool)) = (queue.sent.pop_front(), &mut pool) {
-                    queue.sent.get(SPANS_AHEAD).inspect(|&&later| pool.prefetch_account(later));
+                    queue.sent.get(SPANS_AHEAD).inspect(|&&later| pool.prefetch_account(later.start));
                     pool.take_back(extent);
                 }
             }

@@ -55,7 +55,7 @@ use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
 use partitioner::Partitioner;
 use passes::{Passes, Supply};
-use pool::Pool;
+use pool::{Pool, SPANS_AHEAD};
 use radix::Buffer;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -407,8 +407,7 @@ impl Source {
         accumulators: &mut Accumulators,
         lot: &mut Lot,
     ) -> Result<(), ExchangeError> {
-        let (mut effort, mut buckets, mut combined, mut cut) =
-            (0, Vec::<Bucket>::new(), Vec::new(), Vec::new());
+        let (mut effort, mut buckets, mut cut) = (0, Vec::<Bucket>::new(), Vec::new());
         while let Some(first) = lot.staged.spans.get(lot.next).filter(|_| effort < QUANTUM) {
             // A scalding tile is combined a part at a time, so that heartbeats are answered meanwhile.
             let rest =
@@ -434,19 +433,23 @@ impl Source {
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
             if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
-                combined.clear();
-                self.cutter.combine(context, (&mut self.pool, accumulators), spans, &mut combined)?;
-                (spans, effort) = (&combined, effort + entries);
+                let combined = self.cutter.combine(
+                    context,
+                    (&mut self.pool, accumulators),
+                    (&buckets, spans),
+                    &mut cut,
+                )?;
+                (spans, effort) = (&spans[combined..], effort + entries);
             }
-            if let [only] = buckets[..] {
-                lot.routed.extend(spans.iter().map(|&span| (span, only.merger)));
+            if buckets.len() == 1 {
+                cut.extend(spans);
             } else {
                 self.cutter.cut(context, &mut self.pool, &buckets, spans, &mut cut);
-                let merger =
-                    |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;
-                lot.routed.extend(cut.drain(..).map(|span| (span, merger(&span))));
                 effort += entries;
             }
+            let merger =
+                |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;
+            lot.routed.extend(cut.drain(..).map(|span| (span, merger(&span))));
         }
         Ok(())
     }
@@ -491,7 +494,12 @@ impl Source {
         }
         // Once the input is read, pages are not used again, and need no account.
         if self.needs_pages() {
-            lot.routed.iter().for_each(|(span, _)| self.pool.lend(span.extent));
+            for (at, (span, _)) in lot.routed.iter().enumerate() {
+                lot.routed
+                    .get(at + SPANS_AHEAD)
+                    .inspect(|(later, _)| self.pool.prefetch_account(later.extent.start));
+                self.pool.lend(span.extent);
+            }
         }
         for (local_rank, lists) in lists.into_iter().enumerate() {
             self.lender.lend((context, outbox), local_rank, (lists, lot.staged.until));

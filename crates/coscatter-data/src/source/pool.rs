@@ -14,6 +14,8 @@ const SMALL_PAGED_BYTES: usize = 4 << 20;
 
 const MOST_ENTRIES: usize = u32::MAX as usize / 2;
 const LEAF_PAGES: usize = 1024;
+/// A page's account has left the cache whenever it is needed, so it is fetched so many spans earlier.
+pub(super) const SPANS_AHEAD: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Page {
@@ -132,13 +134,9 @@ impl Pool {
         self.pages.resize_with(self.pages.len().max(leaf + 1), Leaf::default);
         self.pages[leaf].insert(number as usize, Page { live: len, lent: 0, link, arena: arena as u32 });
         // A store that waits for memory holds up all later ones, so the next page's first lines and its account are fetched now.
-        let next = self.stripes.next_of(arena) as usize;
-        (0..2).for_each(|line| {
-            cpu::prefetch(self.as_ptr().wrapping_add(next << self.shift).cast::<[u8; 64]>(), line)
-        });
-        self.pages
-            .get(next / LEAF_PAGES)
-            .inspect(|it| cpu::prefetch(it.pages.as_ptr(), next.wrapping_sub(it.first)));
+        let next = self.stripes.next_of(arena) << self.shift;
+        self.prefetch_all(Extent { start: next, len: 8 });
+        self.prefetch_account(next);
         Some(Extent { start: number << self.shift, len })
     }
 
@@ -191,9 +189,11 @@ impl Pool {
         self.lent_extents += 1;
     }
 
-    /// Starts to fetch what it knows of the page of some entries in use.
-    pub fn prefetch_account(&mut self, extent: Extent) {
-        cpu::prefetch(self.held(extent.start), 0);
+    /// Starts to fetch what it knows of the page of entry `at`, if anything.
+    pub fn prefetch_account(&self, at: u32) {
+        let number = (at >> self.shift) as usize;
+        let leaf = self.pages.get(number / LEAF_PAGES);
+        leaf.inspect(|it| cpu::prefetch(it.pages.as_ptr(), number.wrapping_sub(it.first)));
     }
 
     pub fn take_back(&mut self, extent: Extent) {

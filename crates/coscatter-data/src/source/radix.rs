@@ -296,6 +296,7 @@ impl Radix {
     pub fn take(&mut self, pool: &mut Pool, from: u64) -> Vec<Span> {
         let mut spans = Vec::new();
         for partition in self.partition(from)..self.chains.len() {
+            self.cursors.get(partition + 4).inspect(|end| pool.prefetch_account(end.wrapping_sub(1)));
             self.take_of(partition, pool, usize::MAX, &mut spans);
         }
         spans
