@@ -3,7 +3,7 @@
 use crate::args::{self, Checked, cleared, given};
 use crate::array::Array;
 use crate::codes::{OpCode, TypeCode, item_of, op_of, with_index};
-use crate::error::{Code, guard};
+use crate::error::{Code, guard, guard_in_callers_floats};
 use crate::layout::LayoutHandle;
 use crate::on_demand::{numbers_of, slice};
 use crate::options::Options;
@@ -56,7 +56,8 @@ pub unsafe extern "C" fn coscatter_accumulate_add(
     cells: Array,
     values: Array,
 ) -> Code {
-    guard(|| {
+    // It only copies, and changing the floating-point environment would take several times as long as a small part does.
+    guard_in_callers_floats(|| {
         let AccumulationHandle(writes, item) = given(writes, "writes")?;
         // SAFETY: the arrays are valid during this call.
         Ok(unsafe { writes.add(*item, cells, values) }?)

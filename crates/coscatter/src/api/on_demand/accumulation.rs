@@ -13,7 +13,6 @@ use crate::progress::requests::Accumulating;
 use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
 use coscatter_data::combine::Element;
 use std::fmt;
-use std::time::Instant;
 
 /// A scatter whose writes are being added, from [`World::accumulate`].
 ///
@@ -100,18 +99,20 @@ impl<T: Element> Accumulation<T> {
         })
     }
 
+    #[inline]
     fn enter(&mut self) -> Result<()> {
-        self.chunk.began = Instant::now();
+        self.chunk.began = None;
         self.state.as_ref().map(drop).map_err(Error::clone)
     }
 
     fn wait(&mut self) -> Result<Scattered<T>> {
-        let result = self.chunk.pending(self.rank).and_then(|pending| pending.wait());
+        let result = self.chunk.pending(self.rank).and_then(|it| crate::with_default_floats(|| it.wait()));
         let finished = || Error::Usage("this accumulation is finished".into());
         self.state = Err(result.as_ref().err().cloned().unwrap_or_else(finished));
         result
     }
 
+    #[cold]
     fn failure(&mut self) -> Error {
         self.wait().expect_err("a round whose input has no end commits nothing")
     }

@@ -44,8 +44,8 @@ pub struct Chunk<'a, I, T> {
     ranges: Option<Ranges>,
     requests: Arc<RequestQueue>,
     call: (JobConfig, Layout, Op, Options<T>),
-    /// The deadline counts from here.
-    pub(super) began: Instant,
+    /// The deadline counts from here. An `add` leaves it to its first wait, since reading the clock takes longer than a small one.
+    pub(super) began: Option<Instant>,
     callback: PhantomData<&'a ()>,
     is_interrupted: bool,
     /// From the first buffer on.
@@ -175,7 +175,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             ranges: None,
             requests: world.engine.requests.clone(),
             call,
-            began: Instant::now(),
+            began: Some(Instant::now()),
             callback: PhantomData,
             is_interrupted: false,
             round: None,
@@ -192,9 +192,9 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     }
 
     /// What is left of the deadline, if there is one.
-    fn time_left(&self) -> Option<Duration> {
+    fn time_left(&mut self) -> Option<Duration> {
         let deadline = self.call.3.deadline.or(self.requests.default_deadline)?;
-        Some(deadline.saturating_sub(self.began.elapsed()))
+        Some(deadline.saturating_sub(self.began.get_or_insert_with(Instant::now).elapsed()))
     }
 
     /// Reads all `items` as often as the round wants.
