@@ -136,11 +136,18 @@ impl Accumulator {
             // Such values differ from their words only in their NaNs.
             return with_table!(&mut self.table, table => table.add((picks, bytemuck::cast_slice(values))));
         }
-        let (mut slots, mut words) = ([0; 256], [0; 256]);
+        let (mut slots, mut words, mut picked) = ([0; 512], [0; 512], [T::zeroed(); 512]);
         picks.chunks(slots.len()).try_for_each(|picks| {
-            for ((slot, word), pick) in slots.iter_mut().zip(&mut words).zip(picks) {
-                (*slot, *word) = (pick.offset.into(), values[usize::from(pick.place)].to_word());
-            }
+            // The conversion has a loop of its own, which vectorises.
+            picked.iter_mut().zip(picks).for_each(|(value, pick)| *value = values[usize::from(pick.place)]);
+            at_full_speed(
+                #[inline(always)]
+                || {
+                    for at in 0..picks.len().min(slots.len()) {
+                        (slots[at], words[at]) = (picks[at].offset.into(), picked[at].to_word());
+                    }
+                },
+            );
             self.add_columns(&slots[..picks.len()], &words)
         })
     }
