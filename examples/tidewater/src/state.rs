@@ -33,7 +33,9 @@ impl<'a> State<'a> {
         anyhow::ensure!(is_ours, "the store has another storm, of {items} particles, at step {steps_done}");
         let particles = Particles::in_step(coast, world.restore(&saved, mine)?, steps_done - 1, steps);
         if world.rank() == 0 {
-            eprintln!("back at the checkpoint after step {steps_done}");
+            // In one write, since ranks that are catching up warn just now, perhaps into the same file.
+            let line = format!("back at the checkpoint after step {steps_done}\n");
+            eprint!("{line}");
         }
         Ok(State { steps_done, particles, fields: Fields::open(world, grid, &saved.rounds())? })
     }
