@@ -98,10 +98,6 @@ impl Nemesis {
             (choose_hosts(job, topology), !drains && !absorbs && job.agenda.rng.one_in(4));
         let first = topology.members(hosts[0])[0];
         hosts.retain(|_| !drains);
-        // The seeds' hosts may have gone, so some voter must stay for the others to find.
-        while is_varied && topology.voters().iter().all(|&it| hosts.contains(&topology.host(it))) {
-            hosts.pop();
-        }
         let spares = takers(job, topology, &hosts, absorbs);
         let is_lost = |rank: Rank| hosts.contains(&topology.host(rank));
         let has_copies = !topology.ranks().any(|it| is_lost(it) && topology.partner(it).is_none_or(is_lost));
@@ -248,7 +244,11 @@ impl Episode {
                 if job.processes[job.newest(rank)].node.is_none() {
                     job.kill(*pid);
                     let disk = std::mem::take(&mut job.processes[*pid].disk);
+                    let address = job.net.ends[*pid].address;
                     (*pid, is_disturbed) = (start(job, (rank, machine), disk, &self.voters.1), true);
+                    if job.net.ends[*pid].address != address {
+                        name_a_seed_if_none_is_left(job, &self.voters.1);
+                    }
                 } else if now < outage.ends + OFFER_GAP {
                     job.set_paused(*pid, false);
                 }
@@ -312,6 +312,20 @@ fn start(job: &mut Job, (rank, machine): (Rank, usize), disk: Disk, voters: &[So
     let pid = job.newest(rank);
     job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(voters.to_vec()));
     pid
+}
+
+/// Promise 9 needs a seed. If the job has left all their machines and every voter's port is gone, the user must name another.
+fn name_a_seed_if_none_is_left(job: &mut Job, voters: &[SocketAddr]) {
+    let newest = Vec::from_iter((0..job.scenario.size() as u32).map(|rank| job.newest(Rank(rank))));
+    let living = || newest.iter().copied().filter(|&it| job.processes[it].node.is_some());
+    let can_meet = newest.iter().any(|&it| job.scenario.seeds.contains(&job.net.ends[it].machine))
+        || living().any(|it| voters.contains(&job.net.ends[it].address));
+    if let Some(first) = living().min().filter(|_| !can_meet) {
+        let contacts = [voters, &[job.net.ends[first].address]].concat();
+        for &pid in newest.iter().filter(|&&it| it != first) {
+            job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(contacts.clone()));
+        }
+    }
 }
 
 /// A kept block that is on the disk of no rank's newest process.
