@@ -267,9 +267,11 @@ impl Episode {
     fn run_spare(&mut self, job: &mut Job, at: usize) -> Result<bool> {
         let is_doomed = self.loses_a_spare && self.spares.iter().all(|it| !it.has_ended);
         let (spare, now) = (&mut self.spares[at], job.agenda.now);
+        // Some may have joined with a rank that was started by hand. Its replacement is then one more restart.
+        let is_starting = !spare.late.is_empty();
         spare.start_due(job, &self.voters.1)?;
         if spare.has_ended || spare.started.iter().any(|&pid| job.processes[pid].roster.is_some()) {
-            return Ok(false);
+            return Ok(is_starting);
         }
         if spare.offer.taken.take_if(|_| now >= spare.until).is_some() {
             (spare.late, spare.has_ended) = (Vec::new(), is_doomed);
