@@ -153,6 +153,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [resize-model](resize-model.md) | By what rule may a job resume on another number of ranks? |
 | [resizing](resizing.md) | How does a job take in the stores and blocks of ranks that it no longer has? |
 | [two-halves](two-halves.md) | Can any rule keep a start on empty stores from going on beside a resized part? |
+| [lost-machines](lost-machines.md) | What do checkpoints and a lost machine cost? |
 | [drains](drains.md) | How does a job leave a host, and go on without a spare? |
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [fresh-pages](fresh-pages.md) | Which pages does a steady job touch for the first time, or again? |
