@@ -97,6 +97,16 @@ Among 64 hosts the cores have time to spare, and among 256 they don't. So only 2
 - In calm, one host lost about 40% of its cores in both steps.
 - All ranks had joined and allocated their input 10 s after the start.
 
+## Fifth question: what breaks beyond 256 hosts, on one core each?
+
+Beyond 256 machines the tunnels are made on demand, and a pair's first packet after half a minute can wait for seconds. One machine has nothing like it.
+So before 1,000 machines, 264 of one core and two ranks show whether the join, the dialling and the throttle stand that.
+
+## Sixth question: what does the kernel do with half of a host's cores?
+
+On 256 hosts, the kernel and the tunnel took as much as our own code. What a wake-up, a packet and a fresh page cost there can't be seen on one machine, where ranks seldom share a core with their packets.
+On 64 machines we try longer time slices, no preemption at a wake-up, fewer wake-ups, longer turns and larger receive buffers, and profile a first step.
+
 ## What to try next
 
 1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
