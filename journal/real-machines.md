@@ -105,7 +105,17 @@ So before 1,000 machines, 264 of one core and two ranks show whether the join, t
 ## Sixth question: what does the kernel do with half of a host's cores?
 
 On 256 hosts, the kernel and the tunnel took as much as our own code. What a wake-up, a packet and a fresh page cost there can't be seen on one machine, where ranks seldom share a core with their packets.
-On 64 machines we try longer time slices, no preemption at a wake-up, fewer wake-ups, longer turns and larger receive buffers, and profile a first step.
+On 64 machines we try longer time slices, no preemption at a wake-up, fewer wake-ups, longer turns and larger receive buffers, and profile a first step. We also ask how much of a short round there is the disk.
+
+## Seventh question: which of the cheaper ways hold on two cores?
+
+One machine finds three designs of the partition loop about equal, and their order may depend on the processor's caches. It finds a sixth of the engine's time saved by pauses in which a rank ignores its events, but no step shorter.
+It can't show what polling gains in a tiny round. On 64 machines we race those, and longer frames.
+
+## Eighth question: what do 1,000 hosts do to dialling, credit and the commit?
+
+As processes on one machine they joined, and their tiny rounds were right, but a large round outgrew its memory. 264 real ones showed no fault. Among 1,000, a rank has four times the peers,
+a message is half as long and fills its credit, and the tree has a third level. We run full-size ranks on 1,000 machines of one core, then 0.1 if the budget allows.
 
 ## What to try next
 

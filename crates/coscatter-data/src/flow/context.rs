@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub(crate) const QUANTUM: usize = 128 << 10;
 /// A message of this length costs few packets for its bytes. Hosts drift apart, and a link's queue must then hold about √hosts
 /// of their turns, so longer ones would overflow it.
-const TURN_BYTES: usize = 128 << 10;
+const TURN_BYTES: usize = 256 << 10;
 /// A round whose laps have less for a connection is over before hosts have drifted apart.
 const LEAST_PAIRED_BYTES: f64 = 16e3;
 const FEWEST_LAPS: u32 = 4;

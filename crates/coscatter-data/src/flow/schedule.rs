@@ -12,8 +12,8 @@ use super::context::Context;
 use coscatter_base::{Host, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The part of the channel's window that open turns may fill. With all of it hosts still drift, and with two fifths links idle.
-const OPEN_PART: f32 = 0.6;
+/// The part of the channel's window that open turns may fill. With more, hosts drift. With less, links wait for partners that lack a core.
+const OPEN_PART: f32 = 0.9;
 /// With fewer, one partner that has stopped would stop this rank.
 const FEWEST_OPEN: usize = 2;
 
