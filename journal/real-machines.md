@@ -117,6 +117,8 @@ It can't show what polling gains in a tiny round. On 64 machines we race those, 
 As processes on one machine they joined, and their tiny rounds were right, but a large round outgrew its memory. 264 real ones showed no fault. Among 1,000, a rank has four times the peers,
 a message is half as long and fills its credit, and the tree has a third level. We run full-size ranks on 1,000 machines of one core, then 0.1 if the budget allows.
 
+1,000 machines were refused: no more than 500 could be had. So we put the same question to 500.
+
 ## What to try next
 
 1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
