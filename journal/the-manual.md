@@ -17,6 +17,8 @@ The examples are tested as a user would meet them: each page is one shell sessio
 were only held to be lines of some tested file, and no Python or shell example ran at all. Those lines had also fallen behind: the page on PETSc still said that
 a negative index could not be skipped.
 
+An independent comparison with the old pages found that the first version had dropped one upgrade step, parts of two more, and six clauses of the promises. All are back.
+
 ## Where each section went
 
 *Reference* is [crates/coscatter/src/reference](../crates/coscatter/src/reference), and *help* is [the commands' long help](../crates/coscatter-cli/src/help).
