@@ -19,6 +19,18 @@ const MOST_BYTES: usize = 8 << 20;
 /// What scratch space takes for an entry, until it has that size.
 const ENTRY_BYTES: u64 = 32;
 
+/// No page is smaller.
+const PAGE_BYTES: usize = 4096;
+
+/// It writes one byte of each page. Filling them would cost milliseconds even where they are resident, and empty the cache.
+fn resident_block() -> Vec<u8> {
+    let mut block = Vec::with_capacity(BLOCK_BYTES);
+    for at in (0..BLOCK_BYTES).step_by(PAGE_BYTES).chain([BLOCK_BYTES - 1]) {
+        block.spare_capacity_mut()[at].write(u8::MAX);
+    }
+    black_box(block)
+}
+
 /// The reserve in one thread's arena.
 #[derive(Default)]
 pub(crate) struct Reserve {
@@ -52,7 +64,7 @@ impl Reserve {
             return;
         }
         let count = self.wanted_bytes.swap(0, Relaxed) / BLOCK_BYTES;
-        let blocks = Vec::from_iter((0..count).map(|_| black_box(vec![u8::MAX; BLOCK_BYTES])));
+        let blocks = Vec::from_iter((0..count).map(|_| resident_block()));
         if let Some(highest) = blocks.into_iter().max_by_key(|block| block.as_ptr())
             && let Ok(mut top) = self.top.try_lock()
             && highest.as_ptr() > top.as_ptr()
