@@ -61,6 +61,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [flatter-tree](flatter-tree.md) | How few levels can the tree have, before its parents take more than their share? |
 | [counts-beside-entries](counts-beside-entries.md) | What is on a tiny round's critical path, and which hops can go without a guess? |
+| [short-rounds](short-rounds.md) | For each aim of short rounds and local writes: where does the time go, what is the limit, and what was tried? |
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [gateways-and-laps](gateways-and-laps.md) | How does a long round on many hosts take few connections and messages, and why is there still credit? |
