@@ -18,6 +18,14 @@ struct Numbering {
     strides: [u64; AXES],
 }
 
+impl Numbering {
+    #[inline(always)]
+    fn number(&self, point: &[u64]) -> u64 {
+        let terms = point.iter().zip(self.strides).map(|(along, stride)| along.wrapping_mul(stride));
+        terms.fold(self.origin, u64::wrapping_add)
+    }
+}
+
 pub(super) struct Grid {
     pub dimensions: usize,
     pub shape: [u64; AXES],
@@ -95,8 +103,7 @@ impl Grid {
     }
 
     fn first_cell(&self, nth: usize) -> u64 {
-        let (its, Numbering { origin, strides }) = (&self.boxes[nth], self.numberings[nth]);
-        (0..AXES).fold(origin, |cell, axis| cell.wrapping_add(its.start[axis].wrapping_mul(strides[axis])))
+        self.numberings[nth].number(&self.boxes[nth].start)
     }
 
     /// All that makes it this grid. Where an empty box lies is no part of that.
@@ -148,7 +155,9 @@ impl Grid {
         (first_index, periodic): (u64, [bool; AXES]),
         out: &mut [u64],
     ) -> Result<(), BadInput> {
-        for (at, (out, &indices)) in out.iter_mut().zip(&all.as_chunks::<D>().0[first..]).enumerate() {
+        let points = &all.as_chunks::<D>().0[first..];
+        let done = self.number_quickly(points, first_index, out);
+        for (at, (out, &indices)) in (done..).zip(out[done..].iter_mut().zip(&points[done..])) {
             let mut point = [0; AXES];
             for axis in 0..D {
                 let index: i128 = indices[axis].into();
@@ -159,13 +168,28 @@ impl Grid {
             }
             let (nth, boxes) = (self.lattice.find::<D>(point, &self.boxes), &self.boxes);
             let numbering = self.numberings.get(nth).filter(|_| !self.has_gaps || boxes[nth].contains(point));
-            let Some(&Numbering { origin, strides }) = numbering else {
+            let Some(numbering) = numbering else {
                 return Err(BadInput::InGap { position: (first + at) as u64 });
             };
-            *out =
-                (0..D).fold(origin, |cell, axis| cell.wrapping_add(point[axis].wrapping_mul(strides[axis])));
+            *out = numbering.number(&point[..D]);
         }
         Ok(())
+    }
+
+    /// Numbers `points` until one needs more than the tables, and says how many. A loop without calls keeps its registers.
+    #[inline(never)]
+    fn number_quickly<I: Copy + Into<i128>, const D: usize>(
+        &self,
+        points: &[[I; D]],
+        first_index: u64,
+        out: &mut [u64],
+    ) -> usize {
+        let Some(find) = self.lattice.quick_finder().filter(|_| !self.has_gaps) else { return 0 };
+        let numbered = out.iter_mut().zip(points).map_while(|(out, indices)| {
+            let point: [u64; D] = from_fn(|axis| (indices[axis].into() as u64).wrapping_sub(first_index));
+            self.numberings.get(find(point)?).map(|numbering| *out = numbering.number(&point[..D]))
+        });
+        numbered.count()
     }
 
     /// Like [`number`](Self::number) for the cells in the box of `rank`, in lanes of 32 bits. The others get `u64::MAX`, and it

@@ -112,6 +112,21 @@ impl Lattice {
         if named < boxes.len() { named } else { self.search(named - boxes.len(), point, boxes) }
     }
 
+    /// [`find`](Self::find) for any point, if the tables have an entry for each coordinate, and so can check it.
+    ///
+    /// A point outside the grid gets none, and one in a shared patch a place beyond the boxes.
+    #[inline(always)]
+    pub fn quick_finder<const D: usize>(&self) -> Option<impl Fn([u64; D]) -> Option<usize>> {
+        let (tables, patches): ([_; D], _) = (from_fn(|axis| &self.axes[axis].table[..]), &self.patches[..]);
+        self.axes.iter().all(|axis| axis.shift == 0).then_some(move |point: [u64; D]| {
+            let mut patch = 0;
+            for axis in 0..D {
+                patch += tables[axis].get(usize::try_from(point[axis]).ok()?)?;
+            }
+            Some(*patches.get(patch as usize)? as usize)
+        })
+    }
+
     #[cold]
     fn search(&self, list: usize, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
         let mut listed = self.shared[list].iter().map(|&nth| nth as usize);
