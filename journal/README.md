@@ -69,6 +69,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [cheap-passes](cheap-passes.md) | How few passes can a long input take, and why does partitioning still cost twice what it might? |
 | [scan-and-stream](scan-and-stream.md) | How can a plan come before a long input has been read, and where does a write's time still go? |
+| [straight-to-pages](straight-to-pages.md) | Do thousands of partitions want write-combining buffers, and why is calm no faster on fast links? |
 | [pass-checksum](pass-checksum.md) | How is an input that changes between passes caught, at a third of the cost? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
 | [patterns](patterns.md) | How do rounds with fixed indices move only values, and never give a stale answer? |
