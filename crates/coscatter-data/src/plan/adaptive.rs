@@ -39,7 +39,7 @@ const DONOR_RELIEF: f64 = 0.8;
 /// Weights may add so much to the busiest link, beyond its part of one spared host's share.
 const TOLERATED_GROWTH: f64 = 0.02;
 /// Each try takes as long as a plan does.
-const WEIGHED_TRIES: usize = 3;
+const WEIGHED_TRIES: usize = 5;
 const GOLDEN_RATIO: f64 = 1.618;
 
 /// The ranges to move, in order, and the weights that are granted.

@@ -76,13 +76,14 @@ impl Weights {
             .any(|&host| (self.of(host) - others.of(host)).abs() > GAIN * TOLERATED_DELAY)
     }
 
-    /// Those that shed half as much.
+    /// Those that shed half as much in all. A round ends with its latest host, so each is given back the same.
     pub(super) fn halved(&self) -> Weights {
-        let halved = self
-            .0
-            .iter()
-            .map(|(&host, &percent)| (host, 100 - (100 - percent.clamp(LEAST_PERCENT, 100)) / 2));
-        Weights(halved.filter(|&(_, percent)| percent < 100).collect())
+        let raised = |by: u8| {
+            let all = self.0.iter().map(|(&host, percent)| (host, percent.saturating_add(by)));
+            Weights(all.filter(|&(_, percent)| percent < 100).collect())
+        };
+        let shed = |it: &Weights| it.0.keys().map(|&host| 1.0 - it.of(host)).sum::<f64>();
+        (1..100).map(raised).find(|it| shed(it) <= shed(self) / 2.0).unwrap_or_default()
     }
 
     /// The weight of `host`: above 0, and at most 1.

@@ -252,3 +252,17 @@ fn an_owner_that_is_relieved_without_weights_is_relieved_with_them_so_that_its_e
     let [without, with] = [Weights::default(), Weights([(SLOW, 5), (Host(6), 55)].into())].map(relieved);
     assert!(without.contains(&Some(1)) && with.is_superset(&without), "{without:?} became {with:?}");
 }
+
+/// A fifth of the hosts are late, and would shed more than the links allow.
+#[test]
+fn among_many_late_hosts_the_latest_are_spared_most() {
+    for hosts in [256, 512, 1024] {
+        let storm = super::tidewater::Tidewater::new(hosts as usize, 1);
+        let percent = |host: u32| 99 - (94.0 * (-5.0 * f64::from(host) / f64::from(hosts)).exp()) as u8;
+        let weights = Weights((0..hosts).step_by(5).map(|host| (Host(host), percent(host))).collect());
+        let (config, blocks) = (job_config(Policy::Adaptive), (&storm.job.layout, storm.job.sweep_cells()));
+        let plan = Plan::new(&config, (&storm.summary, weights), blocks, &storm.job.topology);
+        assert!(plan.weights.of(Host(0)) <= 0.6, "{hosts} hosts: {:?}", plan.weights);
+        assert!(storm.counts_within(&plan, 0..u64::MAX).link_skew() <= 1.05);
+    }
+}
