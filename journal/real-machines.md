@@ -119,6 +119,10 @@ a message is half as long and fills its credit, and the tree has a third level. 
 
 1,000 machines were refused: no more than 500 could be had. So we put the same question to 500.
 
+## Ninth question: what do the cheaper write and the new weights give at full size?
+
+Only among hundreds of real hosts are dozens late at once. We ask once more for 1,000 machines. Then the release runs in turn with 0.1 on 256 and on 64, with calm, short rounds and a destroyed machine.
+
 ## What to try next
 
 1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
