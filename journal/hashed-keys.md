@@ -57,3 +57,19 @@ Gathers and patterns still pay for each tile. So does a block that is written ag
 - **That any sparse write should be thin.** A small round among many ranks has under one write for each owner, which would then take 20 bytes and still a record.
   So a partition needs two writes and eight tiles for each rank. Reasoned, not raced.
 - **That every reader of pieces was known.** One for resized jobs was written at the same time. It took a run's slots for its places, and put values into the wrong cells, until its own test showed that.
+
+## A second look
+
+A first round of the case took these ns a key, by `perf`: sorts 13, the refiner 9, partitioning 7, reading 5, the merger 9, page faults of the heap 18, and the pool's huge pages 7.
+
+| change | gain, on a busy machine |
+|---|---|
+| thin writes are counted by owner straight into their entries, and short insertions have no branch | none that shows: the sorts fell to 10, and the refiner rose to 12. It waits for memory |
+| a block keeps far places and values in pages of up to 4 MiB, and no slots for them | the rest; not timed alone |
+| the refiner fetches two pages ahead | none, and dropped |
+
+Together, ten first rounds took 0.13 to 0.33 s, with a median of 0.135. Ten of the build before took 0.16 to 0.23, with a median of 0.17. That build also lacks the day's other work on the source and the engine.
+The quickest rank's `unique` took 0.03 s, so it is now about 4.3 times, and one run of the ten missed the aim. **The margin is thin.** Later rounds of counts fell from 69 to 55 ns, and those of float sums rose from 76 to 84.
+
+This virtual machine gives free huge pages back to its host. A job that follows a pause then takes 0.3 s, and NumPy 0.15.
+The roofline is the fresh memory: 36 bytes a key, against NumPy's 30, and a second copy of half the keys through a socket. About twice NumPy's time would need the partition to sort by owner in its one pass.

@@ -74,6 +74,15 @@ def test_axes_of_any_integer_types_are_broadcast_and_other_sequences_have_rows(w
     assert numbers_of(world, "gather", PLANE, cells, len(due)) == due
 
 
+@pytest.mark.parametrize("last", [3, 2**31 - 1, 2**31, -(2**31), -(2**31) - 1])
+def test_long_axes_name_their_cells_whether_or_not_every_index_fits_32_bits(world, last):
+    torus, numbers = Layout.even_grid([7] * 3, [1] * 3, periodic=True), np.arange(343).reshape(7, 7, 7)
+    i, k = np.random.default_rng(0).integers(-9, 9, (2, 40_000))
+    k[-1] = last
+    got = world.gather(torus, numbers, (i.astype("i4"), np.array([5]), k))
+    assert (got == numbers[i % 7, 5, k % 7]).all()
+
+
 def test_no_index_is_rounded_where_signed_and_unsigned_arrays_meet(world):
     torus, vast = Layout.even_grid([7, 7], [1, 1], periodic=True), 2**62 + 1
     assert numbers_of(world, "gather", torus, (np.array([vast], "u8"), np.array([-1])), 1) == [

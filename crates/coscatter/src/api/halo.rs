@@ -216,7 +216,7 @@ impl Halo {
         self.resume_with(&mut collect(fields))
     }
 
-    /// The memory that it holds between rounds: about 50 bytes for each cell that is sent or received, and 12 for each value.
+    /// The memory that it holds between rounds: up to about 20 bytes for each cell that is sent or received, and 12 for each value.
     pub fn bytes(&self) -> usize {
         if self.shared.requests.is_forked() { 0 } else { self.shared.halo.bytes() }
     }
