@@ -74,6 +74,7 @@ Reading is at its roofline, so only fewer passes would shorten it. The largest g
 ## Fast links
 
 **Calm's fall from 1.55 to 1.25 times MPI's speed did not come from the library.** In [the same races](../bench/results/bars/races.txt) 0.1 itself had 1.06 to 1.11, and the new build 1.19 to 1.37.
+Two of those three runs were spoilt, and the third gave 1.10 and 1.37. A fresh race was lost to a header that did not compile.
 The race has changed since 0.1's figure: turns are shuffled, and each contender must leave its result in the caller's array. We did not separate those two from the change of machine.
 
 `8x4 calm 5e6 3.2e7` has 992 tiles and one pass, so nothing above speeds it up. On 32 quiet cores `coscatter bench` took 253 ms, the median of seven bare steps. The mean rank spent:
@@ -88,6 +89,14 @@ The race has changed since 0.1's figure: turns are shuffled, and each contender 
 The aim is about 137 ms. A profile of 4x2 on the busy machine gave the engine's samples to: the kernel 30%, partitioning 16, adding 10, polling 10, libc and so mostly copies 7, sampling 6, reading 3, and CRCs 2.
 So the aim needs both an exchange that begins during the pass, and messages that go from the pool to the socket without a copy. The second was not built.
 [A plan from a scan, smaller lots, other tiles and more credit](scan-and-stream.md) were tried for the first, and gained nothing.
+
+Other workloads on 4x2, bare, with 5e6 writes a rank into 8e6 cells: one job each on the busy machine. The shares of the engine's samples are percentages, and include the first step's page faults. Wide values were not profiled.
+
+| | step, ms | the mean rank's pass; wait; exchange | read, sample | partition | add | sort, code | copies, CRCs | kernel | polling | the rest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| storm | 122 | 45; 21; 50 | 9 | 11 | 9 | 0 | 4 | 41 | 17 | 9 |
+| zipf | 126 | 36; 37; 48 | 8 | 10 | 17 | 5 | 3 | 27 | 17 | 13 |
+| unequal | 244 | 20; 10; 211 | 14 | 10 | 13 | 4 | 4 | 35 | 11 | 10 |
 
 ## Grids
 
