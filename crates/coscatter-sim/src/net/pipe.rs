@@ -90,6 +90,10 @@ impl Net {
         if is_silent || agenda.rng.one_in(2) {
             pipe.flight.truncate(agenda.rng.u32(..=pipe.flight.len() as u32) as usize);
         }
+        // A kernel has its own copy. The sender's would count against its windows for as long as the receiver is paused.
+        for frame in pipe.flight.iter_mut().flat_map(|(_, frame)| frame) {
+            frame.payload = frame.payload.to_vec().into();
+        }
         if !is_silent {
             self.launch(agenda, number, None);
         }
