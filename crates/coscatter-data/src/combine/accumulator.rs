@@ -228,8 +228,6 @@ impl Accumulator {
 
     /// Faults in the pages of an empty table, which are otherwise touched one by one as writes reach them.
     pub fn populate(&mut self) -> Result<(), NoMemory> {
-        // An addition reads first, which takes a fault of its own.
-        with_table!(&mut self.table, table => table.states().fill(0));
         for first in (0..self.slots as u32).step_by(64) {
             self.add_columns(&[first, first + 1], &[0; 2])?;
         }

@@ -214,11 +214,6 @@ impl Outbox {
             (*begun != place && open.len() >= LEAST_MESSAGE_BYTES)
                 || open.len() - start + most_bytes > limit
                 || cost + most_bytes + surcharge > self.credit.most_cost
-                // Within a host, one more message costs less than moving long answers to a larger buffer.
-                || (key.1 == Kind::Answers
-                    && open.len() >= LEAST_MESSAGE_BYTES
-                    && open.len() + most_bytes > open.capacity()
-                    && self.near.contains(&key.0))
         };
         let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
         let stream = self.streams.entry(key).or_default();

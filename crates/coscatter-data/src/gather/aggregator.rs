@@ -8,7 +8,7 @@
 //!
 //! Invariant: all wishes of the source that is furthest behind are due. So its window opens again, and nobody waits for ever.
 
-use super::wire::{Answer, Part, Record, Sets, Ticket};
+use super::wire::{Part, Record, Sets, Ticket};
 use super::{Tools, turn_of};
 use crate::combine::Ranks;
 use crate::flow::context::{Context, QUANTUM};
@@ -165,21 +165,15 @@ impl Aggregator {
             self.held_bytes -= set.len();
             self.unite(&mut tools.sets, part, [set].into_iter())?;
         }
-        let values = tools.answers.values(answer, slots)?;
-        let (size, mut rest) = (values.len() / slots.max(1), &values[..]);
+        let mut values = tools.answers.values(answer, slots)?;
+        let size = values.len() / slots.max(1);
         for Wish { source, number, set } in &wishes {
             let share = match &united {
-                Some(united) if united == set => Answer::Made(answer),
+                Some(united) if united == set => &answer[..],
                 Some(_) => tools.answers.pick((&values, Some(&self.set)), tools.sets.read(part, set)?, false),
-                None => Answer::Plain(
-                    rest.split_off(..(set.len() - 1) / 2 * size).expect("the lists were joined"),
-                ),
+                None => tools.answers.of(&values.split_to((set.len() - 1) / 2 * size)),
             };
-            Record::Answer(Ticket::Source(*number)).send_answer(
-                &mut tools.outbox,
-                (*source, Kind::Answers),
-                share,
-            );
+            Record::Answer(Ticket::Source(*number)).send(&mut tools.outbox, (*source, Kind::Answers), share);
             self.held_bytes -= size_of::<Wish>() + set.len();
         }
         Ok(())

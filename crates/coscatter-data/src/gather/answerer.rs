@@ -8,7 +8,7 @@
 //! Invariant: an owner's answers for one part come in the order of their requests.
 
 use super::Tools;
-use super::wire::{self, Answer, Part, Record, Ticket};
+use super::wire::{self, Part, Record, Ticket};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::Turn;
@@ -35,7 +35,7 @@ const _: () = assert!(size_of::<Request>() <= crate::flow::credit::WAITING_RECOR
 
 impl Request {
     /// Sends its answer, and gives its credit back.
-    fn reply(self, context: &Context, outbox: &mut Outbox, values: Answer) {
+    fn reply(self, context: &Context, outbox: &mut Outbox, values: &[u8]) {
         let kind = if matches!(self.ticket, Ticket::Intermediate(_)) { Kind::Prompt } else { Kind::Answers };
         let is_slow = !context.is_near(self.from) && !outbox.link.is_fast;
         wire::send_answer(outbox, (self.from, kind), (self.ticket, is_slow), values);
@@ -249,7 +249,7 @@ impl Answerer {
         let (request, bytes) = self.handed_on.remove(&number).ok_or(Malformed("an answer to no request"))?;
         (self.handed_on_bytes, self.held_bytes) =
             (self.handed_on_bytes - bytes, self.held_bytes - request.cost);
-        request.reply(context, &mut tools.outbox, Answer::Made(values));
+        request.reply(context, &mut tools.outbox, values);
         Ok(())
     }
 

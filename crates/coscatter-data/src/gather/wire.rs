@@ -20,8 +20,6 @@ const MOST_PART_SLOTS: usize = 32 << 10;
 /// Fewer slots or values are shorter as they are.
 const FEWEST_CODED: usize = 12;
 const AHEAD_BYTES: usize = 2048;
-/// Values are picked so many at a time, which stay in the first-level cache.
-const BATCH: usize = 256;
 
 const PLAIN: u8 = 0;
 const BITMAP: u8 = 1;
@@ -115,49 +113,10 @@ impl Record {
     const MOST_BYTES: usize = 40;
 
     pub fn send(&self, outbox: &mut Outbox, to: (Rank, Kind), data: &[u8]) {
-        self.send_answer(outbox, to, Answer::Made(data));
-    }
-
-    pub fn send_answer(&self, outbox: &mut Outbox, to: (Rank, Kind), answer: Answer) {
-        let length = answer.len();
-        outbox.add(to, Record::MOST_BYTES + length, |out| {
-            begin_record(out, self, length);
-            answer.write(&mut |bytes| out.extend_from_slice(bytes));
+        outbox.add(to, Record::MOST_BYTES + data.len(), |out| {
+            begin_record(out, self, data.len());
+            out.extend_from_slice(data);
         });
-    }
-}
-
-/// Some values on their way into a message.
-#[derive(Clone, Copy)]
-pub(super) enum Answer<'a> {
-    /// With the byte of their form, and without.
-    Made(&'a [u8]),
-    Plain(&'a [u8]),
-    /// They have that size, and still lie in their table. See [`Slots::pick`].
-    Picked(usize, (&'a [u8], Option<&'a Ranks>), Slots<'a>),
-}
-
-impl Answer<'_> {
-    fn len(self) -> usize {
-        match self {
-            Answer::Made(data) => data.len(),
-            Answer::Plain(values) => 1 + values.len(),
-            Answer::Picked(size, _, slots) => 1 + size * slots.count(),
-        }
-    }
-
-    fn write(self, out: &mut dyn FnMut(&[u8])) {
-        match self {
-            Answer::Made(data) => out(data),
-            Answer::Plain(values) => [&[PLAIN], values].into_iter().for_each(out),
-            Answer::Picked(size, table, slots) => {
-                out(&[PLAIN]);
-                at_full_speed(
-                    #[inline(always)]
-                    move || if size == 8 { slots.pick::<8>(table, out) } else { slots.pick::<4>(table, out) },
-                )
-            }
-        }
     }
 }
 
@@ -166,16 +125,13 @@ pub(super) fn send_answer(
     outbox: &mut Outbox,
     to: (Rank, Kind),
     (ticket, is_for_slow_link): (Ticket, bool),
-    mut answer: Answer,
+    mut values: &[u8],
 ) {
     let most = outbox.link.most_message_bytes() - Record::MOST_BYTES;
-    while is_for_slow_link
-        && let Answer::Made(values) = &mut answer
-        && values.len() > most
-    {
+    while is_for_slow_link && values.len() > most {
         Record::Begun(ticket).send(outbox, to, values.split_off(..most).expect("they are longer"));
     }
-    Record::Answer(ticket).send_answer(outbox, to, answer);
+    Record::Answer(ticket).send(outbox, to, values);
 }
 
 /// Puts the pieces of long answers together. The asker has kept room for them.
@@ -215,29 +171,21 @@ impl Slots<'_> {
         }
     }
 
-    /// Gives `out` their values from a table, which has one for each slot of the set that they are `among`, or else for every slot.
+    /// Copies their `values` from a table, which has one for each slot of the set that they are `among`, or else for every slot.
     #[inline(always)]
-    fn pick<const BYTES: usize>(self, (table, among): (&[u8], Option<&Ranks>), out: &mut dyn FnMut(&[u8])) {
-        let (table, mut values, mut count) = (table.as_chunks::<BYTES>().0, [[0; BYTES]; BATCH + 64], 0);
+    fn pick<const BYTES: usize>(self, (table, among): (&[u8], Option<&Ranks>), values: &mut [u8]) {
+        let (table, mut values) = (table.as_chunks::<BYTES>().0, values.as_chunks_mut().0);
         let bits = match self {
             Slots::Marked(bits) => bits,
             Slots::Listed(slots) => {
-                for slots in slots.chunks(BATCH) {
-                    for (value, &slot) in values.iter_mut().zip(slots) {
-                        *value =
-                            table[if let Some(all) = among { all.rank(slot as u16) } else { slot as usize }];
-                    }
-                    out(values[..slots.len()].as_flattened());
+                for (value, &slot) in values.iter_mut().zip(slots) {
+                    *value = table[if let Some(all) = among { all.rank(slot as u16) } else { slot as usize }];
                 }
                 return;
             }
         };
         for (nth, &(mut word)) in bits.iter().enumerate() {
-            if count > BATCH {
-                out(values[..std::mem::take(&mut count)].as_flattened());
-            }
-            let these = &mut values[count..][..word.count_ones() as usize];
-            count += these.len();
+            let these = values.split_off_mut(..word.count_ones() as usize).unwrap_or_default();
             if let Some(all) = among {
                 let (table, others) = (&table[all.rank(64 * nth as u16)..], all.bits[nth]);
                 for value in these {
@@ -253,7 +201,6 @@ impl Slots<'_> {
                 }
             }
         }
-        out(values[..count].as_flattened());
     }
 }
 
@@ -384,24 +331,20 @@ impl Answers {
     }
 
     /// The values of `slots`, which all lie in the table. See [`Slots::pick`].
-    pub fn pick<'a>(
-        &'a mut self,
-        table: (&'a [u8], Option<&'a Ranks>),
-        slots: Slots<'a>,
-        is_for_slow_link: bool,
-    ) -> Answer<'a> {
-        let size = self.ty.bytes();
-        if !is_for_slow_link {
-            return Answer::Picked(size, table, slots);
-        }
-        let count = slots.count();
-        self.plain.clear();
-        self.plain.reserve(1 + count * size);
-        Answer::Picked(size, table, slots).write(&mut |bytes| self.plain.extend_from_slice(bytes));
-        let plain = &self.plain[..];
+    pub fn pick(&mut self, table: (&[u8], Option<&Ranks>), slots: Slots, is_for_slow_link: bool) -> &[u8] {
+        let (size, count) = (self.ty.bytes(), slots.count());
+        let length = 1 + count * size;
+        self.plain.resize(self.plain.len().max(length), 0);
+        self.plain[0] = PLAIN;
+        let values = &mut self.plain[1..];
+        at_full_speed(
+            #[inline(always)]
+            move || if size == 8 { slots.pick::<8>(table, values) } else { slots.pick::<4>(table, values) },
+        );
+        let plain = &self.plain[..length];
         // A short float has too few spare bits.
-        if count < FEWEST_CODED || self.ty == Type::F32 {
-            return Answer::Made(plain);
+        if !is_for_slow_link || count < FEWEST_CODED || self.ty == Type::F32 {
+            return plain;
         }
         self.run.clear();
         self.run.slots.extend(0..count as u32);
@@ -415,7 +358,15 @@ impl Answers {
         self.coded.clear();
         self.coded.push(CODED);
         self.run.encode(self.ty, &mut self.coded);
-        Answer::Made(if self.coded.len() < plain.len() { &self.coded } else { plain })
+        if self.coded.len() < length { &self.coded } else { plain }
+    }
+
+    /// An answer of these values.
+    pub fn of(&mut self, values: &[u8]) -> &[u8] {
+        self.coded.clear();
+        self.coded.push(PLAIN);
+        self.coded.extend_from_slice(values);
+        &self.coded
     }
 
     /// The values of an answer, which must be `count`.

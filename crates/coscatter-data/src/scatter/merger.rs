@@ -141,13 +141,7 @@ impl Open {
     ) -> Result<&mut Accumulator, ExchangeError> {
         let table = match &mut self.table {
             Some(table) => table,
-            none => {
-                let table = none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?);
-                if !table.is_populated() && self.entries >= table.slots() / SLOTS_A_LISTED_ENTRY {
-                    table.populate()?;
-                }
-                table
-            }
+            none => none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?),
         };
         // It may have been taken before the plan.
         table.confine(&context.budget.places);

@@ -345,12 +345,6 @@ impl Exchange {
         self.routed.outbox.stats.writes + self.routed.outbox.stats.entries_merged
     }
 
-    /// The bytes of entries that wait for the link, and the narrowest window between two ranks of this host.
-    pub fn backlog_and_window(&self) -> [usize; 2] {
-        let ring_bytes = self.context.settings.job_config.ring_bytes(self.context.neighbours().len());
-        [self.routed.outbox.bytes(), ring_bytes.min(self.context.forwarding_bytes())]
-    }
-
     /// Whether the caller's input is still needed.
     pub fn holds_input(&self) -> bool {
         self.source.holds_input()

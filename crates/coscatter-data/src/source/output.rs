@@ -13,13 +13,11 @@ use crate::flow::context::QUANTUM;
 use crate::flow::message::Extent;
 use crate::plan::Tiling;
 use coscatter_base::{JobConfig, Layout};
-use coscatter_os::cpu::{at_full_speed, prefetch, write_past_cache};
+use coscatter_os::cpu::{at_full_speed, prefetch};
 
 /// A place in such a tile of the output fits an entry's slot, and the tile the second-level cache. An output of a few is written directly.
 const SHIFT: u32 = u16::BITS;
 const FEWEST_TILES: usize = 4;
-/// An output of more is written past the cache.
-const MOST_CACHED_TILES: usize = 16;
 /// With fewer than one value for so many places, a cache line would take too few of them to repay the partitioning.
 const SPARSEST: usize = 4;
 /// Finding and fetching a shorter run costs more than moving its entries.
@@ -41,10 +39,8 @@ pub(super) struct Output {
     /// How many runs have been listed, and may be.
     listed: usize,
     most_listed: usize,
-    /// The values that have been written from them.
+    /// The values that have been written from them. It paces the fetching of the next tile.
     written: usize,
-    /// Where a tile is put together if its runs have all of it, so that the output need not be read. None without room for that.
-    whole_tile: Option<Vec<u64>>,
 }
 
 /// The slots of a tile, and their values.
@@ -79,15 +75,7 @@ impl Output {
         radix.begin(&(0..tiling.sweeps()), |_| 0);
         // A gather has no thin traffic, so the lists take its room. They may be half empty.
         let most_listed = job_config.thin_bytes() / (2 * size_of::<Extent>());
-        let has_room = job_config.scratch_entries() >= 1 << SHIFT;
-        let whole_tile = (has_room && tiles > MOST_CACHED_TILES).then(Vec::new);
-        Output {
-            radix: Some(radix),
-            runs: vec![Vec::new(); tiles],
-            most_listed,
-            whole_tile,
-            ..Output::default()
-        }
+        Output { radix: Some(radix), runs: vec![Vec::new(); tiles], most_listed, ..Output::default() }
     }
 
     /// Gives some entries their values from their tile's answer, and frees them once those are in the output. It fetches the `next`.
@@ -158,25 +146,32 @@ impl Output {
             }
             self.radix.take_if(|_| is_closed).into_iter().for_each(|radix| self.buffers = radix.buffers);
         }
-        let end = self.written + 2 * QUANTUM;
-        while self.written < end
-            && let Some(runs) = self.runs.pop()
-        {
-            let tile = &mut output[self.runs.len() << SHIFT..];
-            let count = runs.iter().map(|run| run.len as usize).sum::<usize>();
-            self.written += count;
-            let words = tile.get_mut(..1 << SHIFT).map(|it| bytemuck::try_cast_slice_mut::<_, u64>(it));
-            if let (Some(whole), Some(Ok(words))) =
-                (self.whole_tile.as_mut().filter(|_| count == 1 << SHIFT), words)
-            {
-                whole.resize(words.len(), 0);
-                write_runs::<BYTES>(pool, &runs, bytemuck::cast_slice_mut(whole).as_chunks_mut().0, None);
-                write_past_cache(words, |at| whole[at]);
-            } else {
-                let next_tile = tile.as_ptr().wrapping_sub(1 << SHIFT);
-                write_runs(pool, &runs, tile, Some(next_tile));
+        let (end, mut tiles) = (self.written + 2 * QUANTUM, self.runs.len());
+        while self.written < end && tiles > 0 {
+            let (runs, tile) = (&mut self.runs[tiles - 1], &mut output[(tiles - 1) << SHIFT..]);
+            let Some(run) = runs.pop() else {
+                tiles -= 1;
+                continue;
+            };
+            let ahead = if run.len as usize >= 2 * BATCH { 0 } else { RUNS_AHEAD };
+            let later = runs.iter().nth_back(ahead).map(|&it| pool.entries(it).as_ptr());
+            let (next_tile, (lines, rest)) =
+                (tile.as_ptr().wrapping_sub(1 << SHIFT), pool.entries(run).as_chunks::<LINE>());
+            let mut write = |&Entry { slot, word }: &Entry| {
+                tile.get_mut(usize::from(slot))
+                    .into_iter()
+                    .for_each(|value| value.copy_from_slice(&word.to_ne_bytes()[..BYTES]))
+            };
+            for (nth, line) in lines.iter().enumerate() {
+                later.inspect(|&later| prefetch(later, LINE * nth));
+                prefetch(next_tile, (self.written + LINE * nth) % (1 << SHIFT));
+                line.iter().for_each(&mut write);
             }
+            rest.iter().for_each(write);
+            self.written += run.len as usize;
+            pool.release(run);
         }
+        self.runs.truncate(tiles);
     }
 
     pub fn is_whole(&self) -> bool {
@@ -184,36 +179,7 @@ impl Output {
     }
 
     pub fn bytes(&self) -> usize {
-        self.listed * 2 * size_of::<Extent>() + self.whole_tile.as_deref().map_or(0, size_of_val)
-    }
-}
-
-/// Writes the values of some runs to their places in a tile, and frees them. Meanwhile it fetches the `next` tile.
-#[inline(always)]
-fn write_runs<const BYTES: usize>(
-    pool: &mut Pool,
-    runs: &[Extent],
-    tile: &mut [[u8; BYTES]],
-    mut next: Option<*const [u8; BYTES]>,
-) {
-    let mut write = |&Entry { slot, word }: &Entry| {
-        let value = tile.get_mut(usize::from(slot));
-        value.into_iter().for_each(|value| value.copy_from_slice(&word.to_ne_bytes()[..BYTES]))
-    };
-    for (at, &run) in runs.iter().enumerate() {
-        let ahead = if run.len as usize >= 2 * BATCH { 0 } else { RUNS_AHEAD };
-        let later = runs.get(at + 1 + ahead).map(|&it| pool.entries(it).as_ptr());
-        runs.get(at + 1 + ahead).inspect(|&&it| pool.prefetch_account(it.start));
-        let (lines, rest) = pool.entries(run).as_chunks::<LINE>();
-        for (nth, line) in lines.iter().enumerate() {
-            later.inspect(|&later| prefetch(later, LINE * nth));
-            next = next.inspect(|&next| prefetch(next, 0)).map(|next| next.wrapping_add(LINE));
-            line.iter().for_each(&mut write);
-        }
-        // The later one may be longer.
-        later.inspect(|&later| (0..2).for_each(|more| prefetch(later, LINE * (lines.len() + more))));
-        rest.iter().for_each(&mut write);
-        pool.release(run);
+        self.listed * 2 * size_of::<Extent>()
     }
 }
 
@@ -246,23 +212,17 @@ fn partition<const BYTES: usize>(
 
 #[test]
 fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_are_free() {
-    every_value_reaches_its_place::<1031>(16 << 20);
-    every_value_reaches_its_place::<4507>(256 << 20);
-}
-
-#[cfg(test)]
-fn every_value_reaches_its_place<const PAGES: usize>(budget_bytes: u64) {
     use coscatter_os::Region;
     const PAGE: usize = 256;
+    const PAGES: usize = 1031;
     let (durability, policy) = Default::default();
-    let job_config = JobConfig { size: 1, budget_bytes, durability, keep: 2, policy };
+    let job_config = JobConfig { size: 1, budget_bytes: 16 << 20, durability, keep: 2, policy };
     let (values, table) = (PAGE * PAGES, Vec::from_iter((0..64).map(|slot| 1000 + slot as u32)));
     let mut slots = bytemuck::zeroed_box::<Ranks>();
     slots.bits[0] = u64::MAX;
     // A page's places are next to each other, a few apart, or all over the output. The first pages have one kind, and the rest another.
     for (strides, first_pages, free_pages) in [
         ([1, PAGES], 10, 9),
-        ([PAGES, PAGES], 0, 0),
         ([PAGES, 51_750], 10, 0),
         ([51_750, PAGES], 10, 3),
         ([PAGES, 51_750], PAGES - 1, 0),

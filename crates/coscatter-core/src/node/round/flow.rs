@@ -21,7 +21,7 @@ pub(super) struct Flow {
     is_sending: bool,
     /// At the first and the last entries, sent or received.
     span: Option<[Reading; 2]>,
-    pub first_sent: Option<Time>,
+    first_sent: Option<Time>,
     last_sent: Option<Time>,
     last_received: Option<Time>,
 }

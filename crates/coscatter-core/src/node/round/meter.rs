@@ -3,7 +3,6 @@
 use super::flow::Flow;
 use coscatter_base::{Estimates, Finish, Stats, Time, Timeline};
 use coscatter_channel::{Mail, Traffic};
-use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -46,13 +45,6 @@ impl Meter {
                 [entered.sent_bytes - before.sent_bytes, entered.received_bytes - before.received_bytes];
             timeline.add(mail.now.saturating_sub(started), bytes);
         }
-    }
-
-    /// The bytes of the round in its link's busier direction, and the time since its first entries left.
-    pub fn rate(&self, mail: &Mail) -> Option<(u64, Duration)> {
-        let (before, now) = (self.traffic_before, mail.channels.traffic());
-        let bytes = (now.sent_bytes - before.sent_bytes).max(now.received_bytes - before.received_bytes);
-        Some((bytes, mail.now.saturating_sub(self.flow.first_sent?)))
     }
 
     /// How this rank's entries ended, in a round whose outcome came at `now`.

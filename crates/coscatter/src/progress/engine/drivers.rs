@@ -78,11 +78,6 @@ impl Shared {
             }
             self.is_brisk.store(engine.spin.is_brisk(), Relaxed);
             self.has_core.store(engine.busy_poll.has_core, Relaxed);
-            if let Some(pause) = engine.pause(sleep) {
-                drop(progress_lock);
-                waited = run_queue.wait_after(|| std::thread::sleep(pause));
-                continue;
-            }
             let nap = engine.nap(sleep);
             if nap.is_zero() {
                 continue;

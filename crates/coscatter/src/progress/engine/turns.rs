@@ -75,8 +75,6 @@ pub(super) struct Engine {
     rounds: u64,
     /// As of the last nap.
     early_messages: usize,
-    /// Since it last fell asleep.
-    has_worked: bool,
     events: Vec<Event>,
     messages: Vec<Message>,
     for_disk: Vec<DiskRequest>,
@@ -116,7 +114,6 @@ impl Engine {
             free_lists: Some(Box::new(FreeLists::new())),
             rounds: 0,
             early_messages: 0,
-            has_worked: false,
             events,
             messages,
             for_disk: Vec::new(),
@@ -167,7 +164,6 @@ impl Engine {
         self.carry_out(driver);
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
         self.node.note_work(self.demand.note([began, now], worked));
-        self.has_worked |= worked;
         let is_awaited = is_open || self.node.is_reading();
         let spins = self.spin.should_spin(now, is_awaited.then(|| self.node.latency_bound_hops()), driver);
         let busy_polls = self.busy_poll.note([began, now], worked, is_open);
@@ -242,16 +238,6 @@ impl Engine {
         let longest = if self.for_disk.is_empty() { Duration::MAX } else { REMOVAL_DELAY };
         let nap = self.nap(sleep.unwrap_or_default().min(longest));
         if self.reserves[Driver::Thread as usize].is_due() { Duration::ZERO } else { nap }
-    }
-
-    /// For how long to sleep through all events, in place of a [`nap`](Self::nap). Once a pause has brought nothing, it naps.
-    pub fn pause(&mut self, sleep: Duration) -> Option<Duration> {
-        if sleep.is_zero() || !std::mem::take(&mut self.has_worked) {
-            return None;
-        }
-        let pause = self.node.pause().filter(|_| !self.net.doze(&self.node, sleep).is_zero())?;
-        self.demand.falls_asleep();
-        Some(pause)
     }
 
     /// Writes what is queued, and says how much of `sleep` the network allows.
