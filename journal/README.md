@@ -105,6 +105,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
 | [commit-dropped-only-on-proof](commit-dropped-only-on-proof.md) | When may a recovery go on without a commit that a voter has logged? |
 | [restore](restore.md) | How does a copy of a job become a job, with no guess about its originals? |
+| [fewer-wakings](fewer-wakings.md) | Why does a write cost more among many hosts, and what does its receiving half cost? |
+| [stored-on-fast-links](stored-on-fast-links.md) | Where does a stored round on a fast link spend its time? |
 | [gather-by-rank](gather-by-rank.md) | What does a gather on a fast link cost, and when do sets of slots pay? |
 | [gather](gather.md) | How are values read back once for each host, with no hot link, and in the order asked? |
 | [gather-rounds](gather-rounds.md) | How does a bounded log remember rounds that commit and store nothing? |

@@ -67,3 +67,22 @@ What it hands on never waits behind anything that is handed on, so two neighbour
 
 - **That sets were most of the cost.** They were a sixth.
 - **That 600 prefetches in a row would bring an answer into the cache.** The loads still took 1.7 ns an index. Presumably the processor drops what it has no room for.
+
+## A second look, on the quiet Zen 3
+
+`8x4 0 calm 5e6 3.2e7` took 363 ms beside mpi-direct's 346, in one race: **still behind**. A profile of ten rounds had 59 ns an index, against the roofline of 7:
+
+| waiting | fill the output | three other vector loops | checksums | kernel | the rest |
+|--:|--:|--:|--:|--:|--:|
+| 10.8 | 8.0 | 13.7 | 2.8 | 5.7 | 18 |
+
+Filling moves 26 bytes an index, so 32 ranks then move 100 GB/s (calculated). We take memory to be the limit, and did not measure its rate.
+On the busy Zen 5, `4x2 0 W 5e6 8e6 9`, in ns an index:
+
+| | times as fast as mpi-direct | read | partition | mark | pick | values over entries | fill | copies, checksums | waiting | kernel |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| storm | 2.0 | 2.3 | 2.3 | 0.9 | 1.3 | 1.9 | 2.3 | 1.5 | 4.5 | 7.6 |
+| zipf | 3.2 | 2.1 | 2.6 | 0.9 | 1.0 | 1.9 | 1.4 | 1.0 | 4.3 | 7.6 |
+
+Two changes were built and removed: *Pick a gather's values straight into their messages* and *Write a large gather's output past the cache*.
+With 32 ranks on 8 busy cores they took 37.6 ns an index together, against an earlier build's 38.0, in one race. **They never ran on the quiet machine**, for which they were meant.
