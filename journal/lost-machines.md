@@ -44,5 +44,5 @@ On a busy machine, with four ranks of 4e7 writes and two runs each, the commit c
 
 - One of the 31 partitions failed, though the job was right: a rank's warning had landed in the middle of Tidewater's line about its checkpoint. That line is now one write.
 - If somebody starts a lost rank by hand while a spare is still starting, the two can join together. The spare's own process of that rank then shuts the first out, as any later start does. The simulator struck again before that recovery was complete, and now waits for it.
-- Seed 191 of `--fault-mix spares --checkpoints` ended as *spinning* while rounds were committing. It had made 21,000 restores, which earn no steps. That this is the cause is a guess.
+- Seed 191 of `--fault-mix spares --checkpoints` ended as *spinning* while rounds were committing. It had made 21,000 restores, which earn no steps. We guessed that this was the cause, but [it is the saving](simulator-limits.md#checkpoints-earn-no-steps).
 - Seed 965 of `--fault-mix drains --checkpoints` waited for ever for a holder whose window was full of records for a paused process. We first blamed the count by rank, and counting by process changed nothing. The simulated socket had kept the buffers of its sender after the hang-up, where a kernel has copies.

@@ -31,6 +31,22 @@ at 461,000 in three with many buckets, and at 3.0 million in 1,500 ordinary seed
 
 `Bug::Livelock` and `Bug::BusyWait` are caught at seeds 0 and 1, the second after 55 commits.
 
+## Checkpoints earn no steps
+
+This is not fixed. Seed 191 of `--fault-mix spares --checkpoints` is stopped as *spinning* at 55 s. The judge counts the values of scatters and gathers, and nothing of a checkpoint.
+That job has 18 ranks with 128 KiB each, so its checkpoints of 2 MB go to their copies in frames of 524 bytes. A build that printed the steps between outcomes gave, up to the limit:
+
+| rounds | how many | steps | steps that they could earn |
+|---|---|---|---|
+| committed checkpoints, 430 MB in all | 203 | 9.87 million | 0 |
+| all others | 198 | 0.87 million | 91,000 |
+
+A checkpoint takes about 4,800 steps, and one more for each 48 bytes (correlation 0.95). No two outcomes are more than 77,000 steps apart. When that build ran past the limit,
+the job closed at 61 s after 429 commits, and met every other check. So it is long, not stuck. Our first guess, the 21,000 restored records, was wrong: the trace has 33,000 loads against 850,000 flushes.
+
+The likely repair is for `expect_checkpoint` to add to `committed_values`, about one for each 64 bytes. One for each 8 would earn twelve times what a checkpoint takes, and could hide a busy wait.
+Neither was tried. It changes a fault test's limit, so it needs `Bug::BusyWait` planted among checkpoints, and a check by somebody else.
+
 ## Promise 9
 
 In the six jobs the fault was soon over: a restarted rank had joined within 0.2 s, for one. The rounds that followed were simply slow: up to 20,000 to 40,000 writes a rank,
