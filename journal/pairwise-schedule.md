@@ -105,6 +105,54 @@ The mean link needs 0.99, 0.98, 1.06 and 1.05 floors with its headers. So storm'
 On 256 real hosts the median link was 99% full, and the step was the processor time of the host that had lost most of its cores. 5.3% of the bytes were still dropped, and a host sent 50 packets a MB, where 64 hosts had sent 36.
 So short turns may cost more than they gain there.
 
+## A profile of a smaller model
+
+```sh
+COSCATTER_SIMD=avx2 COSCATTER_BUDGET=64MiB perf record -k realtime -e cpu-clock -F 500 -- \
+    bench/throttled 40x1 25 W --writes 1e7 --cells 2e7 --warmup 0 --steps 2
+```
+
+Each column is one stored job on 8 cores of the busy machine, with no wrong cell. A rank has the model's writes and link, and twice its block. **The model of 250 hosts was not profiled.**
+All rows but the first are of the second step. The samples include the benchmark's memory meter.
+
+| | storm | wide-shore | zipf | graph |
+|---|--:|--:|--:|--:|
+| floors: first step; second | 1.31; 1.08 | 1.10; 1.08 | 1.22; 1.16 | 1.26; 1.20 |
+| **the links' roofline**: the busiest one's bytes, in floors | 0.98 | 1.03 | 1.03 | 1.11 |
+| the floor, s | 16.1 | 14.3 | 7.2 | 7.5 |
+| the mean link's head; gaps; tail, s | 0.16; 1.66; 0.22 | 0.10; 1.58; 0.00 | 0.30; 0.95; 0.05 | 0.12; 0.83; 0.45 |
+| ns a write: read, sample | 10.2 | 6.2 | 6.7 | 7.7 |
+| partition | 3.5 | 2.7 | 4.5 | 2.9 |
+| add, round, drain | 8.1 | 10.5 | 4.6 | 8.8 |
+| sort, code | 6.0 | 8.3 | 5.2 | 7.5 |
+| the rest of the data path | 3.8 | 3.9 | 2.9 | 4.3 |
+| copies, CRCs | 2.9 | 2.4 | 1.4 | 1.8 |
+| channel, transport, node and polling | 11.1 | 10.2 | 5.6 | 7.4 |
+| kernel | 25.8 | 22.9 | 12.7 | 16.6 |
+| malloc and others | 6.6 | 6.8 | 4.0 | 5.2 |
+| all | 78 | 74 | 48 | 62 |
+| **the cores' roofline** | 8.9 | 8.8 | 8.3 | 8.3 |
+
+The last row is calculated: 7.8 ns for [a write's stages](straight-to-pages.md#where-a-writes-time-goes) with three passes, and 0.23 for each byte through TCP. These steps took 7, 5, 4 and 5 passes.
+
+**The kernel and the channel are 38 to 47% of the time, and follow the bytes**, at 8 to 10 ns each. In storm the kernel's largest items are switching tasks, 5.7 ns a write, and releasing locks, 3.1.
+So we take that for the cost of wakings, and not of copying. Packets were not counted.
+
+Here the job used 23 to 35% of its cores, and what it lost was mostly gaps on the links. Storm's first step also had an uneven plan: its busiest merger had 1.62 times its share, and the second's 1.04. We did not find out why.
+
+On 32 cores, the full model's bars allow 245 ns a write for storm, 133 for zipf and 156 for graph (calculated from the floors above). These jobs need under half of that, but the full model took 170 to 250 before the schedule.
+**So this profile does not show all of the full model's cost.** That has six times the peers, and so shorter messages, and ran on an older processor.
+
+| other designs | tried on |
+|---|---|
+| [credit, a schedule, both, and their windows](#the-race) | storm on 40 and 120 hosts, and zipf on 62 |
+| [three kinds of phases](#the-plan-must-be-finer) | wide-shore, zipf and graph on 62 hosts |
+| [three lengths of a lap](gateways-and-laps.md#the-scale-model) | storm in the full model, and one of them on zipf and graph |
+| [throttles](sharing-a-link.md), and [more of them](one-window.md) | storm, in the full model and on 64 hosts |
+| [fewer wakings](fewer-wakings.md) | storm at 16x8 and on real hosts, but never in the model |
+
+[Doing without our acknowledgements](one-window.md#packets-the-bar-of-50-a-mb-is-missed) was only calculated.
+
 ## Why the schedule does not replace credit
 
 - It bounds how far a *turn* runs ahead, not the bytes of one. All of a lap may be for one merger, and a streaming source goes over the same turns again.

@@ -90,13 +90,47 @@ The aim is about 137 ms. A profile of 4x2 on the busy machine gave the engine's 
 So the aim needs both an exchange that begins during the pass, and messages that go from the pool to the socket without a copy. The second was not built.
 [A plan from a scan, smaller lots, other tiles and more credit](scan-and-stream.md) were tried for the first, and gained nothing.
 
-Other workloads on 4x2, bare, with 5e6 writes a rank into 8e6 cells: one job each on the busy machine. The shares of the engine's samples are percentages, and include the first step's page faults. Wide values were not profiled.
+Other workloads on 4x2, bare, with 5e6 writes a rank into 8e6 cells: one job each on the busy machine. The shares of the engine's samples are percentages, and include the first step's page faults.
 
 | | step, ms | the mean rank's pass; wait; exchange | read, sample | partition | add | sort, code | copies, CRCs | kernel | polling | the rest |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | storm | 122 | 45; 21; 50 | 9 | 11 | 9 | 0 | 4 | 41 | 17 | 9 |
 | zipf | 126 | 36; 37; 48 | 8 | 10 | 17 | 5 | 3 | 27 | 17 | 13 |
 | unequal | 244 | 20; 10; 211 | 14 | 10 | 13 | 4 | 4 | 35 | 11 | 10 |
+
+## Wide values and the other workloads
+
+The aims at 8x4, bare, are 1.3 times the best MPI's speed for wide values, and 2 for the other workloads that are not mostly local. **At 4x2 none of these six reaches that.** Calm is there to compare.
+
+```sh
+COSCATTER_SIMD=avx2 perf record -e cpu-clock -F 1000 -- bench/run 4x2 0 W 5e6 8e6 9 coscatter-bare mpi-direct
+```
+
+Each row is one race on 8 cores of the busy machine, with no wrong cell. mpi-combine did not run, and may be the better rival under skew. Stencil was not profiled.
+The stages are the engine's ns a write over all ten rounds, so they include the first rounds' fresh pages, which the median step has fewer of.
+
+| | step; MPI's, ms | times as fast | read, sample | partition | add | round, drain | sort, code | copies, CRCs | clearing pages | other kernel | polling | the rest | all | roofline |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| wide-values | 141; 161 | 1.14 | 2.7 | 2.9 | 6.5 | 3.0 | 0.2 | 1.4 | 4.9 | 6.8 | 7.5 | 2.9 | 38.8 | 5.3 |
+| islands | 83; 123 | 1.49 | 2.5 | 2.8 | 1.8 | 0.4 | 0.1 | 0.8 | 3.9 | 5.6 | 4.3 | 1.9 | 24.1 | 5.2 |
+| wide-shore | 105; 206 | 1.96 | 2.8 | 2.9 | 2.8 | 1.1 | 1.3 | 1.1 | 4.3 | 5.1 | 3.0 | 2.8 | 27.2 | 4.9 |
+| surge | 115; 133 | 1.15 | 3.9 | 1.0 | 6.7 | 0.4 | 0.2 | 1.5 | 2.9 | 2.9 | 3.7 | 1.6 | 24.8 | 4.1 |
+| graph | 108; 174 | 1.61 | 3.0 | 2.7 | 3.0 | 1.1 | 1.8 | 0.7 | 4.1 | 4.4 | 3.3 | 3.4 | 27.5 | 4.5 |
+| ordered | 73; 95 | 1.31 | 2.5 | 1.2 | 1.6 | 0.3 | 0.1 | 1.2 | 4.3 | 6.6 | 3.7 | 2.5 | 23.9 | 5.7 |
+| calm | 76; 136 | 1.81 | 2.5 | 2.8 | 1.8 | 0.2 | 0.1 | 1.2 | 2.2 | 6.7 | 3.9 | 2.2 | 23.6 | 5.7 |
+
+The **roofline** is calculated. It has [the 4.0 ns](stored-on-fast-links.md) for a pass, adding and copies, and 0.23 ns through TCP for each byte that the busiest link carried: from 0.2 a write in surge to 7.5 in calm.
+It takes a wide addition for one cache line, like any other. The kernel and polling are two to three fifths of every row.
+
+| | its gap beyond calm's | other designs that were tried | not tried |
+|---|---|---|---|
+| wide-values | adding to the planes and rounding them, 7.5 ns, and twice the polling | [two layouts of digits, three ways to round](integer-limbs.md#wide-values), and [fetching digits ahead](integer-limbs.md#sparse-wide-sums-later) | smaller tiles |
+| surge | it takes the way for own writes, where the loop that adds to the tiles has 4.4 ns | none on surge. [Those for own writes](own-writes.md#what-failed) ran on other inputs | the usual way for it |
+| ordered | 0.7 ns to look for repeats. It is as quick as calm, but MPI gains more from the order | [appending a batch in runs](partitioning.md), on sorted input: kept | sending runs straight from the input |
+| wide-shore, graph | combining hot tiles and coding them, 3 to 4 ns | none on these two on a fast link | |
+| islands | none but fresh pages | none on islands | |
+
+All share the source and the exchange for which [other designs](scan-and-stream.md#fast-links) were raced on calm, storm and unequal.
 
 ## Grids
 
