@@ -123,6 +123,10 @@ a message is half as long and fills its credit, and the tree has a third level. 
 
 Only among hundreds of real hosts are dozens late at once. We ask once more for 1,000 machines. Then the release runs in turn with 0.1 on 256 and on 64, with calm, short rounds and a destroyed machine.
 
+## Tenth question: are weights granted among 500 hosts now?
+
+That is the largest size that can be had, and the only one at which none were. We run the release there.
+
 ## What to try next
 
 1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
