@@ -35,7 +35,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [first-version](first-version.md) | Where did we start, and what are later versions measured against? |
 | [figures-of-0.1](figures-of-0.1.md) | How fast were release 0.1 and its forerunners on one machine? |
 | [full-size](full-size.md) | How does it do on many machines? |
-| [real-machines](real-machines.md) | How does the rebuilt data path fare on 64 and 256 machines? |
+| [real-machines](real-machines.md) | How does the rebuilt data path fare on 64 to 500 machines? |
 | [real-machines-of-0.1](real-machines-of-0.1.md) | What did each step of 0.1 take there? |
 | [scale](scale.md) | What broke at 2,048 ranks, and what would at 16,384? |
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |

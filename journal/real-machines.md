@@ -2,6 +2,21 @@
 
 Each question is written before its machines are borrowed.
 
+**A step lasts as long as its slowest host's processor needs.** Under half of that is our own code. The rest is the kernel, the tunnel and time lost to the hypervisor.
+So cheaper writes and better weights shortened it, and no change to how threads are scheduled did. These are the last runs, of 16dd4aef, whose library is that of 0.2.
+
+| run | bar | 0.2 | 0.1, on the same machines |
+|---|--:|--:|--:|
+| 64 hosts: median step over the floor | 1.08 | **1.10** | 1.50, of first and second steps |
+| the median first step | 1.15 | **1.23** | 1.62 |
+| one rank each, times as fast as MPI | 4 | **2.7** | |
+| 256 hosts, storm: median; worst | 1.1; 1.25 | **1.23; 1.57** | 1.81; 1.98, of two steps |
+| calm, one first step | 1.1 | **1.38** | |
+| 4e5 writes; 1,000 writes | 2; 0.1 s | **4.5; 0.25 s** | |
+| the retry after a destroyed machine | 25 s | **27 to 29 s** | |
+| 500 hosts, in place of 1,000: median; worst | 1.2; 1.35 | **2.05; 2.83** | ended no step |
+| their join, from the last start | 20 s | 19 s | 17 s |
+
 ## First question: what limits a step on two cores?
 
 On one machine the cores are pooled, and no packet costs a host anything. So it can't tell whether a full-size step on a host of two cores now waits for its cores,
@@ -102,15 +117,51 @@ Among 64 hosts the cores have time to spare, and among 256 they don't. So only 2
 Beyond 256 machines the tunnels are made on demand, and a pair's first packet after half a minute can wait for seconds. One machine has nothing like it.
 So before 1,000 machines, 264 of one core and two ranks show whether the join, the dialling and the throttle stand that.
 
+**Answer: nothing breaks, but the schedule holds links back.** 250 Mbit/s, `storm --writes 4e7 --cells 5.16e8`, with a floor of 14.2 s. One job each, in this order:
+
+| open turns, as a part of the window | steps over the floor | the median link in mid-step | MB sent; received, in the second step |
+|---|---|--:|---|
+| 0.6 | 1.70, 1.53, 1.41 | 85% | 428; 427 |
+| **0.9**, here with a queue of 7.5 ms more | 1.84, 1.45, 1.30 | 92% | 437; 425 |
+| 1.5 | 1.88, 1.33, 1.27 | 95% | 446; 427 |
+| **0.9, with turns of 256 kB**, here with receive buffers of 1 MB | 1.65, 1.32, 1.43 | 90% | 436; 425 |
+
+We took 0.9 and 256 kB. Single jobs don't prove that choice, two first steps were worse, and on one machine with slow links 0.6 had been better than 1.
+One host was last in nine of the twelve steps. It lost 22% of its core, and the rest went to us (6.0 s), the kernel on our behalf (2.6) and the tunnel (5.0).
+
 ## Sixth question: what does the kernel do with half of a host's cores?
 
 On 256 hosts, the kernel and the tunnel took as much as our own code. What a wake-up, a packet and a fresh page cost there can't be seen on one machine, where ranks seldom share a core with their packets.
 On 64 machines we try longer time slices, no preemption at a wake-up, fewer wake-ups, longer turns and larger receive buffers, and profile a first step. We also ask how much of a short round there is the disk.
 
+**Answer: it handles packets, and how we sleep makes no difference.** Half-size ranks, one job each. We forgot to cap the links in these jobs, so only their processor time counts.
+
+| the mean host's seconds in a second step | user | kernel |
+|---|--:|--:|
+| as it was, twice | 8.0, 8.0 | 6.3, 6.5 |
+| `SCHED_BATCH` | 8.0 | 6.3 |
+| that, with slices of 8 ms | 7.8 | 6.6 |
+| deaf for 2 ms before each sleep | 8.3 | 6.5 |
+| turns of 256 kB | 7.8 | 6.3 |
+| receive buffers of 1 MB | 7.7 | 6.1 |
+| all but the last | 8.0 | 6.6 |
+
+With capped links, later steps took 1.14 to 1.20 floors as it was, 1.14 and 1.15 with a deeper queue, 1.15 and 1.12 with 0.9 of the window open, 1.14 and 1.19 with longer turns, and 1.19 and 1.20 with only the larger buffers, which those three had too.
+
+- **A first step pays for fresh pages**: 5.5 more core-seconds in the kernel, of which 3.3 clear the pools' huge pages. Touching them at the join would move that time out of the step and save none, and would make a small job hold its whole budget. We left it.
+- **The disk is a small part of a short round.** 1,000 writes took about 0.12 s stored and 0.10 bare, and 4e5 took 0.6 s either way.
+- **Acknowledgements stay.** A trace on one machine shows about one of ours and one and a half of TCP's for each frame. Letting ours ride on the next turn would keep half a cycle unacknowledged: 15 MB a rank on 1,000 hosts, where the budget's share is 8.
+  On 256 it would fit, but the window holds only four frames and needs an answer for every other one. That calculates to 5% of the cores, and we did not build it.
+- The benchmark's own memory meter takes up to 1.9 s a host and step on 256. It is in all these figures, and 0.1 has it too.
+
 ## Seventh question: which of the cheaper ways hold on two cores?
 
 One machine finds three designs of the partition loop about equal, and their order may depend on the processor's caches. It finds a sixth of the engine's time saved by pauses in which a rank ignores its events, but no step shorter.
 It can't show what polling gains in a tiny round. On 64 machines we race those, and longer frames.
+
+**Answer: only the partition loop.** [Writing straight to the pages](straight-to-pages.md) won. Pauses saved 2 to 3% of the cores and no time: 1.27 and 1.22 floors, for 1.19 and 1.27.
+Tiny rounds took 218 and 180 ms with polling, and 219 and 172 without. Frames as long as the window saved no packets (39 a MB, for 40).
+A few hosts lost ever more of their cores meanwhile, and our limit of 90 s cut off the third step of the last two jobs. Their others took 1.84 and 1.34 with long turns and frames, and 1.70 and 1.75 with pauses and a deeper queue too.
 
 ## Eighth question: what do 1,000 hosts do to dialling, credit and the commit?
 
@@ -119,18 +170,60 @@ a message is half as long and fills its credit, and the tree has a third level. 
 
 1,000 machines were refused: no more than 500 could be had. So we put the same question to 500.
 
+**Answer: they join and commit rightly, but the plan granted no weights.** `storm --writes 4e7 --cells 1e9` at 250 Mbit/s, with a floor of 14.7 s. The join ended 15 s after the last start. Both versions had the same digests.
+
+| | steps over the floor | the median host's core-seconds | the busiest's | packets a MB | resends |
+|---|---|---|---|---|---|
+| new | 2.63, 2.10, 2.39 | 22, 19, 18 | 36, 30, 35 | 80 to 103 | 2,229, 23, 16 |
+| 0.1 | 3.36, 2.71 | 32, 27 | 50, 40 | 135 to 154 | 550, 5 |
+
+Even the median host needs 1.25 floors of processor time here, of which 0.4 is in user space. So the bar of 1.2 needs fewer packets more than cheaper writes.
+
+Weights may add only 2% to the busiest link. With dozens of late hosts they added more, so the plan halved what each host sheds, twice, and then dropped them all. On 264 hosts it had mostly granted a quarter.
+Now every host is given back the same amount, so the latest keep most of their relief, and there are five tries. In the planner's test the latest of 256 hosts gets a weight of 0.44, for 0.77.
+Letting links grow further while they stand idle should gain more, but would weaken the bound on their loads.
+
 ## Ninth question: what do the cheaper write and the new weights give at full size?
 
 Only among hundreds of real hosts are dozens late at once. We ask once more for 1,000 machines. Then the release runs in turn with 0.1 on 256 and on 64, with calm, short rounds and a destroyed machine.
+
+**Answer: later steps on 256 take 1.22 floors, where they took 1.35 on other machines.** 0.1 was also about 8% quicker on these. 1,000 machines were refused again. In this order:
+
+| 256 hosts | steps over the floor | the median host's core-seconds | the busiest's | the mean host's user time | packets a MB |
+|---|---|---|---|--:|--:|
+| storm | 1.38, 1.22, 1.18 | 44, 39, 39 | 72, 63, 62 | 17 | 35 |
+| storm, 0.1 | 1.98, 1.65 | 73, 63 | 107, 88 | 30 | 73 to 89 |
+| storm | 1.57, 1.22, 1.23 | 44, 38, 37 | 80, 64, 65 | 17 | 35 |
+| calm | 1.38 | 52 | 101 | 20 | 35 |
+| storm, with a machine destroyed | 1.52, 1.49 | | | | |
+
+- The median host now has cores to spare, and its link stays at 92% in a storm and 96% in calm. We think that uneven turns cause this, and did not prove it. The busiest host lost about 40% of its cores.
+- Storm with 4e5 writes took 4.65, 4.62, 4.33, 4.53 and 4.33 floors. With 1,000 the median was 0.25 s (0.18 to 0.41). Neither has improved.
+- **The machine was destroyed between two steps**, and not at full traffic as we meant. The refusal came after 10 to 12 s, the next commit after 23 to 24, and the retry began after 27 to 29. It had the undisturbed digest.
+
+| 64 hosts, in turn | job 1 | job 2 | job 3 |
+|---|---|---|---|
+| new | 1.23, 1.17, 1.05 | 1.21, 1.08, 1.10 | 1.35, 1.07, 1.10 |
+| 0.1 | 1.69, 1.37 | 1.58, 1.42 | 1.62, 1.35 |
+| one rank a host, stored, s | 1.52 | 1.53 | 1.56 |
+| the best MPI, s | 4.01 | 4.19 | 5.09 |
+
+**That race is worse than before**: 2.6, 2.7 and 3.3 times, for 3.2, 4.5 and 4.2. MPI took a quarter less on these machines, and we took a tenth more. We don't know whether the longer turns or the machines caused our part.
 
 ## Tenth question: are weights granted among 500 hosts now?
 
 That is the largest size that can be had, and the only one at which none were. We run the release there.
 
+**Answer: yes, to 42 and 18 hosts.** Steps took 2.83, 2.05 and 2.00 floors, on slower machines: the median host needed 27, 22 and 22 core-seconds. The busiest needed 1.3 times as much in later steps, where it had needed 1.6 to 1.9.
+No round was refused, and the digests were those of the first 500. On the same machines 0.1 called living ranks unreachable, and ended no step within our limit of 170 s.
+
 ## What to try next
 
-1. Shed a late host's merging within the step, by a plan for each window of sweeps. The tail is a fifth of a step.
-2. A deep queue at the sender, but a short one at a starved receiver, for the idle tenth.
-3. Trace the first 5 s of a job's first step.
+1. Shed a late host's merging within the step, by a plan for each window of sweeps. First steps need it most.
+2. Even out a storm's turns, for the idle 8% of the median link.
+3. From 500 hosts on, fewer and longer messages, by a second hop or a larger budget. The packets of each pair limit a larger job before [credit does](pairwise-schedule.md#counts-and-what-breaks-first).
 
 The records of d3cb3d83: [64 hosts](results/64x8-d3cb3d83-storm.jsonl), and [storm](results/256x8-d3cb3d83-storm.jsonl) and [calm](results/256x8-d3cb3d83-calm.jsonl) on 256.
+Those of 16dd4aef: [64 hosts](results/64x8-16dd4aef-storm.jsonl), [storm](results/256x8-16dd4aef-storm.jsonl) and [calm](results/256x8-16dd4aef-calm.jsonl) on 256, and [500](results/500x2-16dd4aef-storm.jsonl).
+
+The data path and the channel were to end with fewer lines than 0.1 had, and have more. Credit, acknowledgements and the survey all stayed, and the schedule, own writes and accumulations came beside them.
