@@ -34,6 +34,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 |---|---|
 | [first-version](first-version.md) | Where did we start, and what are later versions measured against? |
 | [figures-of-0.1](figures-of-0.1.md) | How fast were release 0.1 and its forerunners on one machine? |
+| [figures-of-0.2](figures-of-0.2.md) | How fast is release 0.2 on one machine, and which bars does it meet? |
 | [full-size](full-size.md) | How does it do on many machines? |
 | [real-machines](real-machines.md) | How does the rebuilt data path fare on 64 to 500 machines? |
 | [real-machines-of-0.1](real-machines-of-0.1.md) | What did each step of 0.1 take there? |
