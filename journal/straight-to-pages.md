@@ -73,7 +73,7 @@ Reading is at its roofline, so only fewer passes would shorten it. The largest g
 
 ## Fast links
 
-**Calm's fall from 1.55 to 1.25 times MPI's speed did not come from the library.** In [the same races](../bench/results/bars/races.txt) 0.1 itself had 1.06 to 1.11, and the new build 1.19 to 1.37.
+**Calm's fall from 1.55 to 1.25 times MPI's speed did not come from the library.** In [the same races](results/one-machine-d3cb3d83-races.txt) 0.1 itself had 1.06 to 1.11, and the new build 1.19 to 1.37.
 Two of those three runs were spoilt, and the third gave 1.10 and 1.37. A fresh race was lost to a header that did not compile.
 The race has changed since 0.1's figure: turns are shuffled, and each contender must leave its result in the caller's array. We did not separate those two from the change of machine.
 
