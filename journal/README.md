@@ -178,6 +178,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [outside-check-of-the-rules](outside-check-of-the-rules.md) | Do the promises hold under load, at hundreds of ranks, through upgrades and restores, and is any weaker? |
 | [outside-check-of-resizing](outside-check-of-resizing.md) | Do resizing, the new calls and the new data path keep their promises when they are crossed, under faults? |
+| [outside-check-of-0.2](outside-check-of-0.2.md) | Does the code of 0.2 keep its promises, and is each changed test as strict? |
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [second-look-stores-and-bindings](second-look-stores-and-bindings.md) | Do upgrades, state files, launchers and the bindings hold when somebody else tries to break them? |
 | [second-look-worlds](second-look-worlds.md) | Can somebody else still get two cases summed, or a store lost? |
