@@ -81,6 +81,7 @@ typedef struct coscatter_options {
     double deadline_s;
     // An array of the values' type that takes this rank's whole block of a scatter, laid out as by coscatter_local.
     // It is written only by a call or a coscatter_wait that returns COSCATTER_OK, and may overlap the input.
+    // Until that wait, another round that is begun with it as an input fails as bad input.
     // The result has values of its own, which later changes of the array leave alone. NULL: none.
     void *out;
     // The number of its items. Any but the block's fails the round as bad input.
@@ -714,6 +715,9 @@ coscatter_status coscatter_memory_bound(const struct coscatter_world *world,
 // Releases a layout. Rounds and results that use it are not affected.
 void coscatter_layout_free(struct coscatter_layout *layout);
 
+// For Fortran, which copies an output that has strides: whether `place` is in a block that coscatter_local gave.
+bool coscatter_is_in_result(const void *place);
+
 // Collective: like coscatter_scatter, but `callback` makes the writes, for a range of the `items` at a time.
 // An item may give any number of writes, with values of `type`, and they need no array. `context` is passed on, and may be NULL.
 // The callback runs on this thread alone, in its floating-point mode. It must return, and not throw or jump.
@@ -828,6 +832,12 @@ coscatter_status coscatter_merge_into(const struct coscatter_result *result,
                                       void *values,
                                       size_t count);
 
+// For Fortran, whose wait takes the round's `out`: like coscatter_merge_into, but replaces all of `values`.
+coscatter_status coscatter_copy_into(const struct coscatter_result *result,
+                                     coscatter_type type,
+                                     void *values,
+                                     size_t count);
+
 // Like coscatter_merge_into, into an array that has ghosts[d] layers on both sides of each axis d of the box.
 coscatter_status coscatter_merge_into_padded(const struct coscatter_result *result,
                                              coscatter_type type,
@@ -917,6 +927,9 @@ coscatter_status coscatter_wait(struct coscatter_pending **pending,
 // Collective: takes this rank's place in the next round, and fails it everywhere as bad input, saying `why`.
 // For a rank that cannot make its input. It never returns COSCATTER_OK.
 coscatter_status coscatter_refuse(const struct coscatter_world *world, const char *why);
+
+// For Fortran, which judges its own arrays: returns COSCATTER_USAGE, with `why` as this thread's last error.
+coscatter_status coscatter_usage_error(const char *why);
 
 // Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.
 coscatter_status coscatter_begin_refusal(const struct coscatter_world *world,

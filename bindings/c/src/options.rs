@@ -19,6 +19,7 @@ pub struct Options {
     pub deadline_s: f64,
     /// An array of the values' type that takes this rank's whole block of a scatter, laid out as by coscatter_local.
     /// It is written only by a call or a coscatter_wait that returns COSCATTER_OK, and may overlap the input.
+    /// Until that wait, another round that is begun with it as an input fails as bad input.
     /// The result has values of its own, which later changes of the array leave alone. NULL: none.
     pub out: *mut c_void,
     /// The number of its items. Any but the block's fails the round as bad input.

@@ -3,11 +3,11 @@
 use crate::args::{self, Checked};
 use crate::lent_blocks::writeable;
 use crate::options::Options;
-use coscatter::{Element, Item, Layout, Scattered, check_output};
+use coscatter::{Element, Guarded, Item, Layout, Role, Scattered, check_output};
 use std::ptr::NonNull;
 
 /// The `out` of a call's options, if they have one.
-pub(crate) struct Output<T>(Option<NonNull<[T]>>);
+pub(crate) struct Output<T>(Option<(NonNull<[T]>, Guarded)>);
 
 // SAFETY: it stands for an exclusive slice.
 unsafe impl<T: Send> Send for Output<T> {}
@@ -26,13 +26,14 @@ impl<T: Element> Output<T> {
         let count = options.out_count.saturating_mul(item.parts());
         check_output(layout, rank, count)?;
         let out = writeable(args::items(options.out.cast::<T>(), count, "out")?);
-        Ok(Output(Some(out.map_err(|why| why.replace("`values`", "`out`"))?)))
+        let out = out.map_err(|why| why.replace("`values`", "`out`"))?;
+        Ok(Output(Some((out, Guarded::new(Role::Output, out)))))
     }
 
     /// Takes the values of a committed round, and passes that on.
     pub fn take(self, result: Scattered<T>) -> coscatter::Result<Scattered<T>> {
         // SAFETY: whoever made it has vouched for the array.
-        self.0.map(|mut out| result.copy_into(unsafe { out.as_mut() })).transpose()?;
+        self.0.map(|(mut out, _guarded)| result.copy_into(unsafe { out.as_mut() })).transpose()?;
         Ok(result)
     }
 }

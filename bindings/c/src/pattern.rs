@@ -282,6 +282,9 @@ unsafe fn begin<T: Element>(
 ) -> Checked<coscatter::Result<PendingHandle>> {
     let (values, pattern) =
         (Lent(args::items(values.data.cast::<T>(), values.count, "values")?), item.flat_pattern(pattern));
+    if !copies {
+        coscatter::Guarded::check_open_input("values", values.0)?;
+    }
     // SAFETY: the caller vouches for the fill and the output.
     let (options, out) =
         unsafe { (given.typed(item)?, Output::of(&given, item, pattern.layout(), pattern.rank())?) };

@@ -4,26 +4,22 @@ use crate::args::{self, Checked, given};
 use crate::array::{Array, overlap};
 use crate::codes::{COSCATTER_I64, COSCATTER_U64, TypeCode, item_of, with_index};
 use crate::error::{Code, Trouble, free, guard};
-use crate::lent_blocks::{self, writeable};
+use crate::lent_blocks::writeable;
 use crate::world::write_json;
-use coscatter::{Element, Index, Item, Layout, Scattered, Stats};
+use coscatter::{Element, Guarded, Index, Item, Layout, Role, Scattered, Stats};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::OnceLock;
 
 /// The result of a committed round.
-pub struct ResultHandle(Box<dyn AnyResult>, Item, AtomicBool);
+pub struct ResultHandle(Box<dyn AnyResult>, Item, OnceLock<Guarded>);
 
-/// The flag says whether its block has been lent.
+/// The claim on its block must end before that memory can be used again.
 impl Drop for ResultHandle {
     fn drop(&mut self) {
-        if *self.2.get_mut()
-            && let Ok(values) = self.0.local()
-        {
-            lent_blocks::remove(values.addr());
-        }
+        self.2.take();
     }
 }
 
@@ -51,7 +47,7 @@ pub struct Block {
 impl ResultHandle {
     pub(crate) fn new<T: Element>(result: Scattered<T>) -> Box<ResultHandle> {
         let item = Item::of(result.op(), T::TYPE);
-        Box::new(ResultHandle(Box::new(result), item, AtomicBool::new(false)))
+        Box::new(ResultHandle(Box::new(result), item, OnceLock::new()))
     }
 
     /// The same numbers, as the parts of the caller's items.
@@ -94,7 +90,7 @@ trait AnyResult: Send + Sync {
     fn block(&self) -> Block;
     /// Its layout, and the rank whose block it holds.
     fn place(&self) -> (&Layout, usize);
-    fn local(&self) -> Result<*const c_void, Trouble>;
+    fn local(&self) -> Result<NonNull<[u8]>, Trouble>;
     fn touched_count(&self) -> usize;
     /// Fills `cells` and `values` from the front, and gives the number of cells.
     ///
@@ -109,6 +105,9 @@ trait AnyResult: Send + Sync {
     /// # Safety
     /// `values` holds `count` values of this result's type, which nothing else uses meanwhile.
     unsafe fn merge_into(&self, values: *mut c_void, count: usize, ghosts: &[u64]) -> Result<(), Trouble>;
+    /// # Safety
+    /// As for `merge_into`.
+    unsafe fn copy_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble>;
     fn stats(&self) -> &Stats;
     /// # Safety
     /// `cells` is valid, and `values` has room for `capacity` values of this result's type.
@@ -134,8 +133,9 @@ impl<T: Element> AnyResult for Scattered<T> {
         (self.layout(), self.rank())
     }
 
-    fn local(&self) -> Result<*const c_void, Trouble> {
-        Ok(self.try_local()?.as_ptr().cast())
+    fn local(&self) -> Result<NonNull<[u8]>, Trouble> {
+        let values = self.try_local()?;
+        Ok(NonNull::slice_from_raw_parts(NonNull::from(values).cast(), size_of_val(values)))
     }
 
     fn touched_count(&self) -> usize {
@@ -151,7 +151,7 @@ impl<T: Element> AnyResult for Scattered<T> {
         let (width, start) = (self.layout().components() as usize, self.local_cells().start);
         let dimensions = self.layout().dimensions();
         let room = (cells.len() / dimensions).saturating_mul(width);
-        let mut values = args::items(values.cast::<MaybeUninit<T>>(), room, "values")?;
+        let mut values = writeable(args::items(values.cast::<MaybeUninit<T>>(), room, "values")?)?;
         // SAFETY: the caller has that much room.
         let values = unsafe { values.as_mut() };
         let (mut count, mut component) = (0, 0);
@@ -171,6 +171,12 @@ impl<T: Element> AnyResult for Scattered<T> {
         // SAFETY: the values are the caller's, and lent to this call alone.
         let values = unsafe { writeable(args::items(values.cast::<T>(), count, "values")?)?.as_mut() };
         Ok(self.merge_into_padded(values, ghosts)?)
+    }
+
+    unsafe fn copy_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble> {
+        // SAFETY: the values are the caller's, and lent to this call alone.
+        let values = unsafe { writeable(args::items(values.cast::<T>(), count, "values")?)?.as_mut() };
+        Ok(Scattered::copy_into(self, values)?)
     }
 
     fn stats(&self) -> &Stats {
@@ -217,10 +223,8 @@ pub extern "C" fn coscatter_local(
     guard(|| {
         let (block, result) = (given(block, "block")?, given(result, "result")?);
         let values = result.holding(r#type)?.local()?;
-        if !result.2.swap(true, Relaxed) {
-            lent_blocks::add(values.addr(), result.0.block().count * result.1.ty().bytes());
-        }
-        block.write(Block { values, ..result.block() });
+        drop(result.2.set(Guarded::new(Role::Result, values)));
+        block.write(Block { values: values.as_ptr().cast(), ..result.block() });
         Ok(())
     })
 }
@@ -267,9 +271,10 @@ pub unsafe extern "C" fn coscatter_touched(
         let count = given(count, "count")?.write(0);
         let (result, cursor) = (given(result, "result")?.holding(r#type)?, given(cursor, "cursor")?);
         let indices = capacity.saturating_mul(result.place().0.dimensions());
+        let cells = writeable(args::items(cells.cast(), indices, "cells")?);
+        let mut cells = cells.map_err(|why| why.replace("`values`", "`cells`"))?;
         // SAFETY: the caller has room for `capacity` cells, and for their values of the type just checked.
-        *count =
-            unsafe { result.touched(cursor, args::items(cells.cast(), indices, "cells")?.as_mut(), values)? };
+        *count = unsafe { result.touched(cursor, cells.as_mut(), values)? };
         Ok(())
     })
 }
@@ -287,6 +292,21 @@ pub unsafe extern "C" fn coscatter_merge_into(
         let result = given(result, "result")?;
         // SAFETY: the caller lends `count` values of the type that is checked first.
         unsafe { result.holding(r#type)?.merge_into(values, result.flat_count(count), &[]) }
+    })
+}
+
+/// For Fortran, whose wait takes the round's `out`: like coscatter_merge_into, but replaces all of `values`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_copy_into(
+    result: Option<&ResultHandle>,
+    r#type: TypeCode,
+    values: *mut c_void,
+    count: usize,
+) -> Code {
+    guard(|| {
+        let result = given(result, "result")?;
+        // SAFETY: the caller lends `count` values of the type that is checked first.
+        unsafe { result.holding(r#type)?.copy_into(values, result.flat_count(count)) }
     })
 }
 

@@ -154,6 +154,13 @@ pub unsafe extern "C" fn coscatter_refuse(world: Option<&WorldHandle>, why: *con
     guard(|| Err(given(world, "world")?.0.refuse(why).into()))
 }
 
+/// For Fortran, which judges its own arrays: returns COSCATTER_USAGE, with `why` as this thread's last error.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_usage_error(why: *const c_char) -> Code {
+    // SAFETY: it is the caller's C string, used only during this call.
+    guard(|| Err(unsafe { args::text(why, "why") }?.to_owned().into()))
+}
+
 /// Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_begin_refusal(
@@ -265,6 +272,10 @@ fn begin_with_values<T: Element>(call: &Call) -> Begun {
 fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     let cells = Lent(args::items(call.cells.data.cast::<I>(), call.cells.count, "cells")?);
     let values = Lent(args::items(call.values.data.cast::<T>(), call.values.count, "values")?);
+    if !matches!(call.until, Until::Decided) {
+        coscatter::Guarded::check_open_input("cells", cells.0)?;
+        coscatter::Guarded::check_open_input("values", values.0)?;
+    }
     // SAFETY: a call's fill is one item of its values' type.
     let options = unsafe { call.options.typed(call.item) }?;
     let Call { world, layout, op, .. } = *call;

@@ -42,6 +42,8 @@ mod store;
 mod transport;
 
 pub use api::checkpoint::Checkpoint;
+#[doc(hidden)] // For the bindings, whose arrays may overlap.
+pub use api::guarded::{Guarded, Role};
 pub use api::halo::{Halo, PendingHalo};
 pub use api::input::Index;
 #[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.

@@ -7,6 +7,7 @@ pub(crate) mod checkpoint;
 pub(crate) mod element;
 pub(crate) mod gather;
 pub(crate) mod grid;
+pub(crate) mod guarded;
 pub(crate) mod halo;
 pub(crate) mod input;
 pub(crate) mod item;
