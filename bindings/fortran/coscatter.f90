@@ -10,7 +10,7 @@
 !>
 !> - Cells count from 1, unless a round is given another `first_index`. Its result then counts from that,
 !>   in reads and in the bounds of coscatter_local, also after coscatter_open. Ranks count from 0, as in MPI.
-!> - The communicator may be one of mpi_f08 or of mpi. Each `use coscatter` takes gfortran about a second, and less with `only`.
+!> - The communicator may be one of mpi_f08 or of mpi. Each `use coscatter` takes gfortran a few seconds, and less with `only`.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read. So does any shape that lies across that of the
@@ -20,7 +20,8 @@
 !>   copy them, since it may give a wrong address. Pass structures%component itself, or put an input in brackets.
 !>   The compiler refuses an assumed size, as in cells(*), and an assumed rank. Pass cells(1:n).
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new. Values have their rank, one more
-!>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather has rank 1 to 4.
+!>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather, and `out`, have rank 1 to 4.
+!>   A checkpoint's items have rank 0 to 8.
 !> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/known-issues.md.
 !> - A scalar in place of the values serves all writes. The calls that take or make cells have an optional `skip_outside`,
 !>   but for coscatter_read: if it is true, an index beyond the array is left out.
@@ -91,8 +92,7 @@ module coscatter
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
-  use coscatter_checkpoints, only: coscatter_saved, coscatter_checkpoint, coscatter_last_checkpoint, coscatter_items_of, &
-                                   coscatter_restore, coscatter_wants_checkpoint
+  use coscatter_checkpoints, only: coscatter_saved, coscatter_last_checkpoint, coscatter_items_of, coscatter_wants_checkpoint
   use coscatter_halos, only: coscatter_halo, coscatter_pending_halo, coscatter_free
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from

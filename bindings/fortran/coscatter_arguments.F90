@@ -34,6 +34,11 @@ module coscatter_arguments
       type(argument), intent(inout) :: it
     end subroutine
 
+    subroutine pack_output(it) bind(C, name='coscatter_fortran_pack_output')
+      import
+      type(argument), intent(inout) :: it
+    end subroutine
+
     subroutine release_row(it, is_output) bind(C, name='coscatter_fortran_release')
       import
       type(argument), intent(inout) :: it
@@ -57,6 +62,16 @@ contains
 #else
     call c_describe_array(items, c_null_ptr, item_bytes, type, it)
 #endif
+  end subroutine
+
+  subroutine describe_if_present(items, item_bytes, type, it)
+    type(*), intent(in), optional, target :: items(..)
+    integer(c_size_t), value :: item_bytes
+    integer(c_int32_t), value :: type
+    type(argument), allocatable, intent(out) :: it
+    if (.not. present(items)) return
+    allocate (it)
+    call describe(items, item_bytes, type, it)
   end subroutine
 
   !> A copy of a small array's items. It is empty if they are lost.

@@ -277,6 +277,18 @@ module coscatter_c
       integer(c_size_t), value :: count
     end function
 
+    integer(c_int32_t) function c_copy_into(result, type, values, count) bind(C, name='coscatter_copy_into')
+      import
+      type(c_ptr), value :: result, values
+      integer(c_int32_t), value :: type
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int32_t) function c_usage_error(why) bind(C, name='coscatter_usage_error')
+      import
+      character(kind=c_char), intent(in) :: why(*)
+    end function
+
     integer(c_int32_t) function c_read_array(result, cells, type, values, capacity) &
         bind(C, name='coscatter_read_array')
       import

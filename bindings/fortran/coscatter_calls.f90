@@ -2,6 +2,7 @@
 module coscatter_calls
   use coscatter_accumulations, only: coscatter_accumulation, c_accumulate_add
   use coscatter_arguments
+  use coscatter_checkpoints, only: coscatter_saved, checkpoint, restore, as_one_item
   use coscatter_halos
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, scatter_from, c_chunk_add
   use coscatter_patterns
@@ -58,7 +59,7 @@ contains
     type(argument), intent(inout), optional :: out
     whole = options
     if (.not. present(out)) return
-    call pack_row(out)
+    call pack_output(out)
     whole%out = out%row
     whole%out_count = out%count
   end function
@@ -111,27 +112,17 @@ contains
     type(coscatter_result), intent(inout) :: result
     type(argument), intent(inout) :: out
     real(c_double), intent(in), optional :: deadline
-    type(c_block) :: block
     type(c_view) :: view
-    integer(c_int32_t), pointer, contiguous :: from(:), to(:)
-    integer(c_size_t) :: at
     integer :: stat
     call coscatter_wait(pending, result, deadline, stat)
     status = stat
     if (status == COSCATTER_OK) status = c_local_view(result%handle, view)
-    if (status == COSCATTER_OK) status = c_local(result%handle, out%type, block)
     if (status /= COSCATTER_OK) return
-    if (output_complaint(view, out) /= '' .or. out%count /= block%count) then
-      status = merge_into(result, out) ! It merges nothing into such an array, and says why.
-    else if (out%count > 0) then
-      call pack_row(out)
-      if (.not. c_associated(out%row)) status = c_merge_into(result%handle, out%type, out%row, out%count)
-      if (status /= COSCATTER_OK) return
-      call c_f_pointer(block%values, from, [out%count*out%item_bytes/4])
-      call c_f_pointer(out%row, to, [size(from, kind=c_size_t)])
-      do at = 1, size(from, kind=c_size_t)
-        to(at) = from(at)
-      end do
+    if (output_complaint(view, out) /= '') then
+      status = c_usage_error(c_text(output_complaint(view, out)))
+    else
+      call pack_output(out)
+      status = c_copy_into(result%handle, out%type, out%row, out%count)
       call release_row(out, OUTPUT)
     end if
   end function
@@ -172,7 +163,7 @@ contains
     end if
     call pack_row(block)
     call pack_row(cells)
-    call pack_row(values)
+    call pack_output(values)
     status = c_gather(world%handle, layout%handle, row_of(block), row_of(cells), values%row, values%count, options)
     call release_row(block, INPUT)
     call release_row(cells, INPUT)
@@ -188,7 +179,7 @@ contains
       status = c_refuse_with(world%handle, c_null_ptr, c_text(LOST), options)
       return
     end if
-    call pack_row(values)
+    call pack_output(values)
     status = c_allreduce(world%handle, op, row_of(values), values%row, options)
     call release_row(values, OUTPUT)
   end function
@@ -225,7 +216,7 @@ contains
     end if
     room = merge(0_c_size_t, values%count, misfits) ! The library makes an error of too little.
     call pack_row(cells)
-    call pack_row(values)
+    call pack_output(values)
     status = c_read_array(result%handle, row_of(cells), values%type, values%row, room)
     call release_row(cells, INPUT)
     call release_row(values, OUTPUT)
@@ -238,7 +229,7 @@ contains
     logical :: misfits
     misfits = .false.
     if (c_local_view(result%handle, view) == COSCATTER_OK) misfits = is_other_block(view, values)
-    call pack_row(values)
+    call pack_output(values)
     ! The library makes an error of a count that is not its block's.
     status = c_merge_into(result%handle, values%type, values%row, merge(0_c_size_t, values%count, misfits))
     call release_row(values, OUTPUT)
@@ -318,7 +309,7 @@ contains
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(OTHER_BOX), options)
     else
       call pack_row(block)
-      call pack_row(values)
+      call pack_output(values)
       status = c_pattern_gather(pattern%handle, row_of(block), values%row, values%count, options)
       call release_row(block, INPUT)
       call release_row(values, OUTPUT)

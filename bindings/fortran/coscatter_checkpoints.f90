@@ -1,4 +1,4 @@
-! Checkpoints. Their items are an array of any type without pointers or allocatables, whose last axis counts them:
+! Checkpoints. Their items are a scalar or an array of any type without pointers or allocatables, whose last axis counts them:
 ! particles(n) of a derived type, or state(k, n). Items count from 1, in the order of the ranks that gave them.
 module coscatter_checkpoints
   use coscatter_arguments
@@ -19,8 +19,15 @@ module coscatter_checkpoints
     type(coscatter_commit) :: rounds(64)
   end type
 
+  character(*), parameter, private :: UNFIT = 'an array is a pointer to a component, or a transpose: pass a copy'
+
   interface
-    ! This one is in descriptors.c.
+    ! These two are in descriptors.c.
+    type(c_ptr) function address_of(scalar) bind(C, name='coscatter_fortran_address')
+      import
+      type(*), intent(in), target :: scalar
+    end function
+
     integer(c_size_t) function element_bytes(items) bind(C, name='coscatter_fortran_element_bytes')
       import
       type(*), intent(in), target :: items(..)
@@ -65,32 +72,28 @@ module coscatter_checkpoints
 
 contains
 
+  !> coscatter_checkpoint(world, rounds, items [, tag, deadline, stat])
   !> Collective: commits this rank's items together with the scatters in `rounds`, such as [mass%round, heat%round].
   !> Contiguous items are not copied.
-  subroutine coscatter_checkpoint(world, rounds, items, tag, deadline, stat)
+  integer(c_int32_t) function checkpoint(world, rounds, items, options) result(status)
     type(coscatter_world), intent(in) :: world
     integer(c_int64_t), intent(in), target :: rounds(..)
     type(*), intent(in), target :: items(..)
-    integer(c_int64_t), intent(in), optional :: tag
-    real(c_double), intent(in), optional :: deadline
-    integer, intent(out), optional :: stat
-    character(*), parameter :: UNFIT = 'items or rounds are a pointer to a component, a transpose, or of assumed size: pass a copy'
+    type(c_options), intent(in) :: options
     type(argument) :: named, given
     integer(c_size_t) :: count, item_bytes
-    integer(c_int32_t) :: status
     call describe(rounds, storage_size(rounds, c_size_t)/8, COSCATTER_I64, named)
     call describe_items(items, given, count, item_bytes)
-    if (named%is_lost .or. given%is_lost .or. size(rounds) < 0) then
-      status = c_refuse_with(world%handle, c_null_ptr, c_text(UNFIT), options_of(tag, deadline=deadline))
+    if (named%is_lost .or. given%is_lost) then
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(UNFIT), options)
     else
       call pack_row(named)
       call pack_row(given)
-      status = c_checkpoint(world%handle, named%row, named%count, given%row, count, item_bytes, options_of(tag, deadline=deadline))
+      status = c_checkpoint(world%handle, named%row, named%count, given%row, count, item_bytes, options)
       call release_row(named, INPUT)
       call release_row(given, INPUT)
     end if
-    call finish(status, stat)
-  end subroutine
+  end function
 
   !> Collective: whether the job wants a checkpoint now, because a host is to be drained. It is the same on all ranks.
   subroutine coscatter_wants_checkpoint(world, wanted, stat)
@@ -127,23 +130,24 @@ contains
     count = it%count
   end subroutine
 
+  !> coscatter_restore(world, saved, first, items [, stat])
   !> Fills `items` from the checkpoint's item `first` on, whichever ranks gave them. Not collective.
-  subroutine coscatter_restore(world, saved, first, items, stat)
+  integer(c_int32_t) function restore(world, saved, first, items) result(status)
     type(coscatter_world), intent(in) :: world
     type(coscatter_saved), intent(in) :: saved
     integer(c_int64_t), intent(in) :: first
     type(*), intent(inout), target :: items(..)
-    integer, intent(out), optional :: stat
     type(argument) :: room
     integer(c_size_t) :: count, item_bytes
-    integer(c_int32_t) :: status
     call describe_items(items, room, count, item_bytes)
-    call pack_row(room)
-    ! The library refuses the null row of items that are lost.
+    if (room%is_lost) then
+      status = c_usage_error(c_text(UNFIT))
+      return
+    end if
+    call pack_output(room)
     status = c_restore(world%handle, saved%round, first - 1, room%row, count, item_bytes)
     call release_row(room, OUTPUT)
-    call finish(status, stat)
-  end subroutine
+  end function
 
   subroutine describe_items(items, it, count, item_bytes)
     type(*), intent(in), target :: items(..)
@@ -155,11 +159,26 @@ contains
     count = 1
     do axis = 1, rank(items)
       item_bytes = item_bytes*count
-      count = size(items, axis, c_size_t)
+      count = max(size(items, axis, c_size_t), 0_c_size_t)
     end do
     ! Without a declared type, nothing tells the transpose of a component from that of its structures.
     if (it%rank == 2 .and. it%count > 0) it%is_lost = it%is_lost .or. abs(it%strides(1)) > abs(it%strides(2))
-    if (count < 0) it%is_lost = .true.
-    if (it%is_lost) it%row = c_null_ptr
   end subroutine
+
+  !> The bytes of a scalar, as a table with one item.
+  function as_one_item(scalar) result(bytes)
+    class(*), target :: scalar
+    integer(c_int8_t), pointer :: bytes(:, :)
+    integer(c_size_t) :: bits
+    ! gfortran leaves the length out of the size of a text whose type is not declared.
+    select type (scalar)
+    type is (character(*))
+      bits = storage_size(scalar, c_size_t)
+    type is (character(*, selected_char_kind('ISO_10646')))
+      bits = storage_size(scalar, c_size_t)
+    class default
+      bits = storage_size(scalar, c_size_t)
+    end select
+    call c_f_pointer(address_of(scalar), bytes, [bits/8, 1_c_size_t])
+  end function
 end module

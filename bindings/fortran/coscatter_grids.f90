@@ -20,6 +20,8 @@ module coscatter_grids
     integer(c_int64_t) :: start(3) = 0, end(3) = 0, strides(3) = 0
   end type
 
+  character(*), parameter, private :: OTHER_AXES = 'periodic and parts must have one entry for each axis of the shape'
+
   interface
     integer(c_int32_t) function c_layout_grid(world, grid, mine, count, gaps, layout) &
       bind(C, name='coscatter_layout_grid_boxes')
@@ -82,6 +84,10 @@ contains
     logical, intent(in), optional :: periodic(:), gaps
     integer, intent(in), optional :: components, order
     integer, intent(out), optional :: stat
+    if (flags_misfit(shape, periodic)) then
+      call coscatter_refuse(world, OTHER_AXES, stat)
+      return
+    end if
     associate (mine => boxes_of(firsts, lasts))
       call finish(c_layout_grid(world%handle, grid_of(shape, periodic, components, order), mine, size(mine, kind=c_size_t), &
                                 is_true(gaps), layout%handle), stat)
@@ -96,6 +102,10 @@ contains
     integer, intent(in), optional :: components, order, counts(:)
     integer, intent(out), optional :: stat
     integer, allocatable :: owned(:)
+    if (flags_misfit(shape, periodic)) then
+      call finish(c_usage_error(c_text(OTHER_AXES)), stat)
+      return
+    end if
     associate (boxes => boxes_of(firsts, lasts))
       allocate (owned(size(boxes)), source=1)
       if (present(counts)) owned = counts
@@ -128,6 +138,10 @@ contains
     logical, intent(in), optional :: periodic(:)
     integer, intent(in), optional :: components, order
     integer, intent(out), optional :: stat
+    if (flags_misfit(shape, periodic) .or. (size(shape) > 0 .and. any(parts(size(shape) + 1:) > 1))) then
+      call finish(c_usage_error(c_text(OTHER_AXES)), stat)
+      return
+    end if
     call finish(c_layout_even_grid(grid_of(shape, periodic, components, order), [parts, 0, 0, 0], layout%handle), stat)
   end subroutine
 
@@ -138,10 +152,25 @@ contains
     integer, intent(out) :: first(:), last(:)
     integer, intent(out), optional :: stat
     type(c_view) :: view
-    call finish(c_layout_view(layout%handle, rank, view), stat)
+    integer(c_int32_t) :: status
+    status = c_layout_view(layout%handle, rank, view)
+    if (any(view%start >= huge(first)) .or. any(view%end > huge(last))) then
+      status = c_usage_error(c_text('this box has cells beyond the default integers: use coscatter_layout_block'))
+      view = c_view()
+    end if
+    call finish(status, stat)
     first = reshape(int(view%start) + 1, [size(first)], pad=[1])
     last = reshape(int(view%end), [size(last)], pad=[1])
   end subroutine
+
+  !> Whether `periodic` leaves out an axis of the shape, or wraps one that the shape lacks.
+  logical function flags_misfit(shape, periodic)
+    integer, intent(in) :: shape(:)
+    logical, intent(in), optional :: periodic(:)
+    flags_misfit = .false.
+    if (.not. present(periodic) .or. size(shape) == 0) return
+    flags_misfit = (size(periodic) > 0 .and. size(periodic) < size(shape)) .or. any(periodic(size(shape) + 1:))
+  end function
 
   type(c_grid) function grid_of(shape, periodic, components, order) result(grid)
     integer, intent(in) :: shape(:)

@@ -20,7 +20,7 @@ module coscatter_rounds
   public :: coscatter_layout_boxes, coscatter_layout_box, coscatter_pattern_begin, coscatter_halo_new, coscatter_shared_new
   public :: coscatter_halo_combine, coscatter_halo_fill, coscatter_halo_begin, coscatter_halo_begin_fill
   public :: coscatter_halo_wait, coscatter_halo_resume, coscatter_allreduce, coscatter_accumulate_add
-  public :: coscatter_wait, coscatter_scatter_from
+  public :: coscatter_wait, coscatter_scatter_from, coscatter_checkpoint, coscatter_restore
 
 #include "layouts.inc"
 #define EACH "indices.inc"

@@ -71,6 +71,8 @@ static bool has_impossible_strides(const argument *it) {
     return false;
 }
 
+const void *coscatter_fortran_address(const void *scalar) { return scalar; }
+
 size_t coscatter_fortran_element_bytes(const CFI_cdesc_t *items) { return items->elem_len; }
 
 /* `native` is NULL for other compilers. */
@@ -122,6 +124,18 @@ void coscatter_fortran_pack(argument *it) {
     if (it->is_dense || it->is_lost) return;
     it->row = malloc(it->count * it->item_bytes);
     if (it->row) copy(it, false);
+}
+
+bool coscatter_is_in_result(const void *place);
+
+/* The same for an array that a call writes to. A part of a result's own block gets no copy, so that the library sees
+ * where it lies, and refuses it. */
+void coscatter_fortran_pack_output(argument *it) {
+    if (it->count > 0 && !it->is_lost && coscatter_is_in_result(it->first)) {
+        it->is_dense = true;
+        it->row = it->first;
+    }
+    coscatter_fortran_pack(it);
 }
 
 void coscatter_fortran_release(argument *it, bool is_output) {

@@ -1,55 +1,56 @@
 ! Includes rounds.inc for each rank of values.
+#define VALUES LIKE_VALUES(values)
 
 #define VALUE_RANK 0
-#define VALUES values
+#define LIKE_VALUES(name) name
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 1
-#define VALUES SHAPED(values,(:))
+#define LIKE_VALUES(name) SHAPED(name,(:))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 2
-#define VALUES SHAPED(values,(:, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 3
-#define VALUES SHAPED(values,(:, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 4
-#define VALUES SHAPED(values,(:, :, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 5
-#define VALUES SHAPED(values,(:, :, :, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 6
-#define VALUES SHAPED(values,(:, :, :, :, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :, :, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 7
-#define VALUES SHAPED(values,(:, :, :, :, :, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :, :, :, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES
 
 #define VALUE_RANK 8
-#define VALUES SHAPED(values,(:, :, :, :, :, :, :, :))
+#define LIKE_VALUES(name) SHAPED(name,(:, :, :, :, :, :, :, :))
 #include "rounds.inc"
 #undef VALUE_RANK
-#undef VALUES
+#undef LIKE_VALUES

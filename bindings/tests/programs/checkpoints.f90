@@ -86,7 +86,6 @@ contains
     last = saved%round
     call coscatter_checkpoint(world, NONE, transpose(table%nth), stat=stat)
     call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'pass a copy') > 0, 'a transpose')
-    call of_assumed_size([1, 2, 3])
     call coscatter_last_checkpoint(world, saved)
     call expect(saved%round == last, 'the last one stands')
   end subroutine
@@ -109,11 +108,5 @@ contains
     call coscatter_last_checkpoint(world, saved)
     call coscatter_restore(world, saved, saved%first, back)
     call expect(stat == COSCATTER_OK .and. all(back == due), 'a pointer')
-  end subroutine
-
-  subroutine of_assumed_size(items)
-    integer, intent(in) :: items(*)
-    call coscatter_checkpoint(world, NONE, items, stat=stat)
-    call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'assumed size') > 0, 'an assumed size')
   end subroutine
 end program
