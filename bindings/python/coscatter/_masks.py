@@ -4,12 +4,14 @@ from typing import Any
 
 import numpy as np
 
+from ._integers import exact_array
+
 
 def converted(given: Any) -> tuple[Any, bool]:
     """An array of what is given, unless it has a mask anywhere, and whether it has."""
     if hasattr(given, "__array__"):
         given = np.asanyarray(given)  # Only once: it may be read from a disk.
-    return (given, True) if has_mask(given) else (np.asanyarray(given), False)
+    return (given, True) if has_mask(given) else (exact_array(given), False)
 
 
 def has_mask(given: Any) -> bool:

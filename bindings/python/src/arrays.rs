@@ -2,7 +2,8 @@
 
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
-use coscatter::{Item, Type, with_element};
+use coscatter::{Guarded, Item, Type, with_element};
+use numpy::npyffi::_PyArray_GET_ITEM_DATA;
 use numpy::prelude::*;
 use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
@@ -90,6 +91,11 @@ impl<'py> Array<'py> {
         Ok(self)
     }
 
+    /// For a round that stays open: no other round's wait may write to it.
+    pub fn check_open_input(&self, name: &str) -> PyResult<()> {
+        Guarded::check_open_input(name, span(&self.array)).map_err(usage)
+    }
+
     /// Whether it is one value, which serves all writes.
     pub fn is_scalar(&self) -> bool {
         self.shape.is_empty()
@@ -118,6 +124,20 @@ pub(crate) fn unmasked<'py>(given: &Bound<'py, PyAny>, name: &str) -> PyResult<B
         (array, false) => Ok(array),
         _ => Err(usage(format!("{name} is a masked array, or holds one; pass only the items that count"))),
     }
+}
+
+/// The memory from an array's lowest item to the end of its highest.
+pub(crate) fn span(array: &Bound<'_, PyUntypedArray>) -> NonNull<[u8]> {
+    // SAFETY: it is a live array.
+    let first = unsafe { (*_PyArray_GET_ITEM_DATA(array.as_array_ptr())).data }.cast::<u8>();
+    let reach =
+        || array.shape().iter().zip(array.strides()).map(|(&extent, stride)| (extent as isize - 1) * stride);
+    let (below, all) = (reach().map(|it| it.min(0)).sum(), reach().map(isize::unsigned_abs).sum::<usize>());
+    let bytes = if array.is_empty() { 0 } else { all + array.dtype().itemsize() };
+    NonNull::slice_from_raw_parts(
+        NonNull::new(first.wrapping_offset(below)).unwrap_or(NonNull::dangling()),
+        bytes,
+    )
 }
 
 fn require<'py>(given: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyUntypedArray>> {

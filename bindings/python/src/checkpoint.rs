@@ -80,7 +80,9 @@ pub(crate) fn take(
 ) -> PyResult<PyResult<()>> {
     let py = items.py();
     let (tag, deadline) = (keywords.tag()?, keywords.deadline()?);
-    let number = |named: Bound<'_, PyAny>| named.getattr("round").unwrap_or(named).extract().map(Round);
+    // A NumPy integer has a method that is called `round`.
+    let number =
+        |named: Bound<'_, PyAny>| named.extract().or_else(|_| named.getattr("round")?.extract()).map(Round);
     let rounds =
         rounds.try_iter().and_then(|all| all.map(|named| number(named?)).collect::<PyResult<Vec<_>>>());
     let rounds =

@@ -5,7 +5,7 @@ use crate::waiting;
 use crate::world::World;
 use coscatter::{Config, Error};
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes, PyDict};
+use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict};
 
 /// Collective: joins the ranks that a launcher started, or those of the mpi4py communicator `comm`.
 /// With neither, it makes a world of one. A communicator's world is bare, unless a store is named.
@@ -57,6 +57,11 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
 
 /// Never a stand-in, such as a `repr` or the "<unprintable ...>" of `to_string`, which would pass for a store or a name.
 fn text(name: &str, value: Bound<'_, PyAny>) -> PyResult<String> {
+    if let Ok(flag) = value.cast::<PyBool>()
+        && name.eq_ignore_ascii_case("resize")
+    {
+        return Ok(if flag.is_true() { "yes" } else { "no" }.into());
+    }
     // The `repr` of a key's bytes is as good a key, and they need not be text.
     let is_path = value.get_type().hasattr("__fspath__")?
         || (value.is_instance_of::<PyBytes>() && !name.eq_ignore_ascii_case("key"));

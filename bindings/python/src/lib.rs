@@ -22,6 +22,7 @@ mod pending;
 mod read_only;
 mod results;
 mod round;
+mod single_value;
 mod waiting;
 mod world;
 

@@ -9,7 +9,7 @@ use crate::output::Output;
 use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value, extract};
-use crate::{convert, waiting};
+use crate::{convert, single_value, waiting};
 use coscatter::{Accumulation, Chunk, Item, Type, World, with_element};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyException;
@@ -91,7 +91,25 @@ enum Indices {
 }
 
 /// The arrays of some writes, to be copied without the GIL, since the round may be behind. They must be dropped with it.
-pub(crate) struct Writes<T>(Indices, Lent<T>);
+pub(crate) struct Writes<T>(Indices, Values<T>);
+
+enum Values<T> {
+    Each(Lent<T>),
+    /// The numbers of one item, which serves all writes.
+    Single(Vec<T>),
+}
+
+/// Gives `$body` the slice of some [`Indices`].
+macro_rules! with_cells {
+    ($indices:expr, |$cells:ident| $body:expr) => {
+        match $indices {
+            Indices::I32($cells) => $body,
+            Indices::U32($cells) => $body,
+            Indices::I64($cells) => $body,
+            Indices::U64($cells) => $body,
+        }
+    };
+}
 
 impl<T: Value> Writes<T> {
     /// For a round that the function of this `name` has opened.
@@ -100,45 +118,39 @@ impl<T: Value> Writes<T> {
         cells: Argument,
         values: Argument,
     ) -> PyResult<Self> {
-        let (py, cells, mut array) =
-            (cells.py(), cells::table(cells, layout)?, Array::new(values, "values")?);
-        if array.is_scalar() {
-            let (numpy, count) = (py.import("numpy")?, cells.shape()[0] * layout.components() as usize);
-            let all = numpy.call_method1("empty", (count, dtype_of(py, item)))?;
-            numpy.call_method1("copyto", (&all, values))?;
-            array = Array::new(&all, "values")?;
-        }
-        // NumPy takes an empty list for floats, but a range may well have no writes.
-        if array.item != item && !array.shape().contains(&0) {
-            let (found, wanted) = (dtype_of(py, array.item), dtype_of(py, item));
-            return Err(usage(format!("values has dtype {found}, but the dtype of {name} is {wanted}")));
-        }
-        array.check_rows(cells.shape()[0], layout)?;
+        let (py, cells, array) = (cells.py(), cells::table(cells, layout)?, Array::new(values, "values")?);
+        let values = if array.is_scalar() {
+            Values::Single(single_value::numbers(values, &array, item)?)
+        } else {
+            // NumPy takes an empty list for floats, but a range may well have no writes.
+            if array.item != item && !array.shape().contains(&0) {
+                let (found, wanted) = (dtype_of(py, array.item), dtype_of(py, item));
+                return Err(usage(format!("values has dtype {found}, but the dtype of {name} is {wanted}")));
+            }
+            array.check_rows(cells.shape()[0], layout)?;
+            Values::Each(array.cast(T::TYPE)?.lend()?)
+        };
         let cells = match cells.ty {
             Type::I32 => Indices::I32(cells.lend()?),
             Type::U32 => Indices::U32(cells.lend()?),
             Type::I64 => Indices::I64(cells.lend()?),
             _ => Indices::U64(cells.lend()?),
         };
-        Ok(Writes(cells, array.cast(T::TYPE)?.lend()?))
+        Ok(Writes(cells, values))
     }
 
     pub fn add_to(&self, writes: &mut Accumulation<T>) -> coscatter::Result<()> {
-        match &self.0 {
-            Indices::I32(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
-            Indices::U32(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
-            Indices::I64(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
-            Indices::U64(cells) => writes.add(cells.as_ref(), self.1.as_ref()),
-        }
+        with_cells!(&self.0, |cells| match &self.1 {
+            Values::Each(values) => writes.add(cells.as_ref(), values.as_ref()),
+            Values::Single(item) => writes.add_single(cells.as_ref(), item),
+        })
     }
 
     fn copy_to(&self, out: &mut Chunk<i64, T>) {
-        match &self.0 {
-            Indices::I32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
-            Indices::U32(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
-            Indices::I64(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
-            Indices::U64(cells) => out.extend_any(cells.as_ref(), self.1.as_ref()),
-        }
+        with_cells!(&self.0, |cells| match &self.1 {
+            Values::Each(values) => out.extend_any(cells.as_ref(), values.as_ref()),
+            Values::Single(item) => out.extend_single(cells.as_ref(), item),
+        })
     }
 }
 

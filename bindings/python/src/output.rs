@@ -1,9 +1,10 @@
 //! An array of the caller's that takes this rank's block of a result.
 
-use crate::arrays::{dtype_of, flat_view, item_of};
+use crate::arrays::{dtype_of, flat_view, item_of, span};
 use crate::errors::usage;
 use crate::grid;
-use coscatter::{Element, Item, Layout, Scattered, check_output};
+use coscatter::{Element, Guarded, Item, Layout, Role, Scattered, check_output};
+use numpy::ndarray::{IxDyn, RawArrayViewMut};
 use numpy::prelude::*;
 use numpy::{PyArrayDyn, PyReadwriteArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
@@ -35,34 +36,100 @@ pub(crate) fn numbers<'py, T: numpy::Element>(
 }
 
 /// Whether it is an array in C order, but with gaps between its rows.
-pub(crate) fn is_inside_of_another(block: &Bound<'_, PyAny>) -> bool {
+fn is_inside_of_another(block: &Bound<'_, PyAny>) -> bool {
     block.cast::<PyUntypedArray>().is_ok_and(|array| {
         array.ndim() > 1 && !array.is_c_contiguous() && array.strides().is_sorted_by(|a, b| a >= b && *b > 0)
     })
 }
 
-/// The `out` of a scatter, if it has one: its numbers, and a view that keeps them alive.
-pub(crate) struct Output<T>(Option<(NonNull<[T]>, Py<PyAny>)>);
+/// A caller's arrays for a rank's block, as views in which C order is the layout's.
+pub(crate) enum Block<'py> {
+    Dense(Bound<'py, PyAny>),
+    /// The inside of a padded array, or an array for each box, with a dense copy of them all.
+    Parts(Vec<Bound<'py, PyAny>>, Bound<'py, PyAny>),
+    /// The empty list of a rank without boxes.
+    Nothing,
+}
 
-// SAFETY: it stands for an exclusive slice.
+impl<'py> Block<'py> {
+    pub fn new((block, name): (&Bound<'py, PyAny>, &str), layout: &Layout, rank: usize) -> PyResult<Self> {
+        let parts = match grid::parts_as_stored(block, layout, rank)? {
+            Some(parts) => parts,
+            None => match grid::as_stored(block, layout, rank)? {
+                inside if is_inside_of_another(&inside) => vec![inside],
+                dense => return Ok(Block::Dense(dense)),
+            },
+        };
+        for part in &parts {
+            if part.hasattr("mask")? || !part.getattr("flags")?.getattr("writeable")?.is_truthy()? {
+                return Err(usage(format!("{name} must be writeable and unmasked")));
+            }
+        }
+        let dense = match &parts[..] {
+            [] => return Ok(Block::Nothing),
+            [only] => only.call_method0("copy")?,
+            several => grid::joined(several)?,
+        };
+        Ok(Block::Parts(parts, dense))
+    }
+}
+
+/// The `out` of a scatter, if it has one.
+pub(crate) struct Output<T> {
+    /// The numbers that take the block. If there are `parts`, they are a copy, and go on into those.
+    dense: Option<NonNull<[T]>>,
+    parts: Vec<RawArrayViewMut<T, IxDyn>>,
+    /// Views that keep all of those alive.
+    held: Vec<(Guarded, Py<PyAny>)>,
+}
+
+// SAFETY: it stands for exclusive slices.
 unsafe impl<T: Send> Send for Output<T> {}
 
 impl<T: Element + numpy::Element> Output<T> {
-    pub const NONE: Self = Output(None);
+    pub const NONE: Self = Output { dense: None, parts: Vec::new(), held: Vec::new() };
 
     pub fn new(out: Option<&Bound<'_, PyAny>>, item: Item, layout: &Layout, rank: usize) -> PyResult<Self> {
         let Some(out) = out else { return Ok(Output::NONE) };
+        let (parts, dense) = match Block::new((out, "out"), layout, rank)? {
+            Block::Dense(dense) => (Vec::new(), dense),
+            Block::Parts(parts, dense) => (parts, dense),
+            Block::Nothing => return Ok(Output::NONE),
+        };
         let flat = &item.flat_layout(layout);
-        let mut array = numbers::<T>((&grid::as_stored(out, layout, rank)?, "out"), flat, item)?;
+        let mut array = numbers::<T>((&dense, "out"), flat, item)?;
         check_output(flat, rank, array.len()).map_err(usage)?;
-        Ok(Output(Some((array.as_slice_mut()?.into(), array.as_any().clone().unbind()))))
+        let mut output = Output { dense: Some(array.as_slice_mut()?.into()), ..Output::NONE };
+        output.hold(array.as_untyped());
+        for part in parts {
+            // A last axis of one item becomes that of the item's numbers.
+            let items = out.py().import("numpy")?.call_method1("expand_dims", (part, -1))?;
+            let part = items.call_method1("view", (T::get_dtype(out.py()),))?.cast_into::<PyArrayDyn<T>>()?;
+            if !part.is_aligned() {
+                return Err(usage("out must be aligned"));
+            }
+            output.parts.push(part.as_raw_array_mut());
+            output.hold(part.as_untyped());
+        }
+        Ok(output)
+    }
+
+    fn hold(&mut self, view: &Bound<'_, PyUntypedArray>) {
+        self.held.push((Guarded::new(Role::Output, span(view)), view.as_any().clone().unbind()));
     }
 
     /// Takes the values of a committed round, and passes that on. It needs no GIL.
     pub fn take(&mut self, result: Scattered<T>) -> coscatter::Result<Scattered<T>> {
-        if let Some((numbers, _)) = &mut self.0 {
-            // SAFETY: the view keeps the memory, and the round has let go of its input, which may be the same array.
-            result.copy_into(unsafe { numbers.as_mut() })?;
+        if let Some(dense) = &mut self.dense {
+            // SAFETY: a view keeps the memory, and the round has let go of its input, which may be the same array.
+            let dense = unsafe { dense.as_mut() };
+            result.copy_into(dense)?;
+            let mut numbers = dense.iter();
+            for part in &self.parts {
+                // SAFETY: as above, and the dense numbers are a copy.
+                let part = unsafe { part.clone().deref_into_view_mut() };
+                part.into_iter().zip(&mut numbers).for_each(|(place, number)| *place = *number);
+            }
         }
         Ok(result)
     }

@@ -96,6 +96,9 @@ fn begin<T: Value>(
 ) -> PyResult<coscatter::Result<Pending>> {
     let (item, options) =
         (values.item, keywords.untimed_options::<T>(values.item)?.single_value(values.is_scalar()));
+    if stay != Stay::Brief {
+        values.check_open_input("values")?;
+    }
     let out = Output::new(keywords.out, item, pattern.prepared.layout(), pattern.rank)?;
     let (op, deadline) = (convert::op(&op.str()?.to_cow()?)?, keywords.deadline()?.or(pattern.deadline));
     item.check(op).map_err(usage)?;

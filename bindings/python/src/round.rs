@@ -114,6 +114,10 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let options = call.keywords.untimed_options(values.item)?.single_value(values.is_scalar());
     let op = convert::op(&call.op.str()?.to_cow()?)?;
     values.item.check(op).map_err(usage)?;
+    if *stay != Stay::Brief {
+        cells.check_open_input("cells")?;
+        values.check_open_input("values")?;
+    }
     let out = Output::new(call.keywords.out, values.item, layout, world.rank())?;
     let (cells, lent) = (cells.lend::<I>()?, values.lend::<T>()?);
     let _call = coscatter::OneCall::enter();
@@ -123,32 +127,29 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
 
 /// That of located values is a value alone.
 fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
-    let (Some(given), Item::Complex(_)) = (given, item) else { return fill_part(given) };
-    let part = |name| fill_part::<T>(Some(&given.getattr(name)?));
-    let parts = Vec::from_iter(part("real")?.into_iter().chain(part("imag")?));
-    item.fill(&parts).map(Some).map_err(usage)
+    let Some(given) = given else { return Ok(None) };
+    let Item::Complex(_) = item else { return narrowed(given, "fill").map(Some) };
+    let part = |name| narrowed::<T>(&given.getattr(name)?, "fill");
+    item.fill(&[part("real")?, part("imag")?]).map(Some).map_err(usage)
 }
 
-/// Narrowing may round a fill, but not make it infinite.
-fn fill_part<T: Value>(given: Option<Argument>) -> PyResult<Option<T>> {
-    let Some(given) = given else { return Ok(None) };
+/// Narrowing may round a number, but neither wrap it nor make it infinite.
+pub(crate) fn narrowed<T: Value>(given: Argument, name: &str) -> PyResult<T> {
+    let wanted = std::any::type_name::<T>();
     // NumPy's complex numbers let themselves be taken as real, by dropping the imaginary part.
     if given.py().import("numpy")?.call_method1("iscomplexobj", (given,))?.is_truthy()? {
-        return Err(usage(format!("fill is {given:?}, which is no {}", std::any::type_name::<T>())));
+        return Err(usage(format!("{name} is {given:?}, which is no {wanted}")));
     }
-    let Some(fill) = extract::<T>(Some(given), "fill")? else { return Ok(None) };
+    let number = extract::<T>(Some(given), name)?.expect("it is given");
     let is_infinite = match T::TYPE {
-        Type::F32 => f32::from_bits(fill.to_raw() as u32).is_infinite(),
-        Type::F64 => f64::from_bits(fill.to_raw()).is_infinite(),
+        Type::F32 => f32::from_bits(number.to_raw() as u32).is_infinite(),
+        Type::F64 => f64::from_bits(number.to_raw()).is_infinite(),
         _ => false,
     };
     if is_infinite && given.ne(f64::INFINITY)? && given.ne(f64::NEG_INFINITY)? {
-        return Err(usage(format!(
-            "fill is {given:?}, which is too large for {}",
-            std::any::type_name::<T>()
-        )));
+        return Err(usage(format!("{name} is {given:?}, which is too large for {wanted}")));
     }
-    Ok(Some(fill))
+    Ok(number)
 }
 
 pub(crate) fn extract<'py, T: FromPyObjectOwned<'py>>(

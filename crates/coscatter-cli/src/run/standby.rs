@@ -35,22 +35,6 @@ pub enum Waited {
     Ended(u8),
 }
 
-/// Absorbed ranks can become each other's partners. Their first machine must not then shut out both at once.
-pub fn check_return(ranks: &[u32]) -> Result<()> {
-    let purpose = Purpose::Return(ranks.iter().copied().map(Rank).collect());
-    let mut asker = Spare::new(&Config::from_env()?, ranks.len() as u32)?.with_purpose(purpose);
-    let began = Instant::now();
-    while asker.voters().is_empty() && began.elapsed() < Duration::from_secs(1) {
-        if let Ok(Some((Verdict::NoHolder(owner), _))) = asker.poll() {
-            bail!(
-                "these ranks run on other machines, with both copies of rank {owner}'s blocks; use --spare"
-            );
-        }
-        std::thread::sleep(TURN);
-    }
-    Ok(())
-}
-
 impl<'a> Standby<'a> {
     pub fn new(args: &Args, output: &'a Output) -> Result<Standby<'a>> {
         // A bad setting shows now, and not when the spare is needed.

@@ -50,9 +50,6 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
         })
     } else {
         let ranks = Vec::from_iter((args.run.place()?.first_rank..).take(args.run.ranks as usize));
-        if args.run.absorb {
-            standby::check_return(&ranks)?;
-        }
         let mut job = Job::new(&args.run, &output, ranks, None)?;
         job.absorber =
             args.run.absorb.then(|| Standby::new(&args.run, &output)).transpose()?.map(Absorber::new);

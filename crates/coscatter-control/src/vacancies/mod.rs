@@ -62,8 +62,6 @@ pub enum Purpose {
     Absorb(Rank),
     /// The user wants a host taken over.
     Drain(DrainRequest),
-    /// A launcher is about to start these ranks.
-    Return(Vec<Rank>),
 }
 
 /// Ranks that need new processes. It says nothing of what those run.
@@ -241,12 +239,6 @@ impl Vacancies {
                     Draining::AwaitsSpare if it.leader() != Some(mail.me) => Verdict::Undecided,
                     stage => Verdict::Draining(stage),
                 }
-            }
-            Some(it) if let Purpose::Return(ranks) = &offer.purpose => {
-                let (topology, missed) = (it.roster.topology(), it.missed(mail));
-                let is_ousted = |holder| ranks.contains(&holder) && !missed.contains(&holder);
-                let owner = topology.ranks().find(|&owner| topology.holders(owner).all(is_ousted));
-                owner.filter(|_| topology.hosts() > 1).map_or(Verdict::NoVacancy, Verdict::NoHolder)
             }
             Some(it) if it.leader() == Some(mail.me) => self.lead(mail, settings, it, offer),
             Some(it) if !it.missed(mail).is_empty() || !self.draining(mail, it).is_empty() => {

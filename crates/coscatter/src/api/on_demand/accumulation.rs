@@ -77,6 +77,14 @@ impl<T: Element> Accumulation<T> {
         self.check()
     }
 
+    /// Like [`add`](Self::add), where the numbers of one `item` serve every component of every write.
+    #[doc(hidden)] // For the bindings.
+    pub fn add_single<I: Index>(&mut self, cells: &[I], item: &[T]) -> Result<()> {
+        self.enter()?;
+        self.chunk.extend_single(cells, item);
+        self.check()
+    }
+
     fn check(&mut self) -> Result<()> {
         if self.chunk.has_stopped { Err(self.failure()) } else { Ok(()) }
     }

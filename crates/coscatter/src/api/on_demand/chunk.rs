@@ -142,6 +142,18 @@ impl<T: Element> Chunk<'_, i64, T> {
         }
     }
 
+    /// Like [`extend_any`](Self::extend_any), where the numbers of one `item` serve every component of every write.
+    #[doc(hidden)] // For the bindings.
+    pub fn extend_single<J: Index>(&mut self, cells: &[J], item: &[T]) {
+        const VALUES: usize = 4096;
+        let (indices, components) = self.width;
+        let writes = VALUES.div_ceil(components).min(cells.len().max(1));
+        let values = Vec::from_iter(item.iter().copied().cycle().take(writes * components));
+        for cells in cells.chunks(writes * indices) {
+            self.extend_any(cells, &values[..cells.len() / indices * components]);
+        }
+    }
+
     fn extend_unsigned(&mut self, cells: &[u64], values: &[T]) {
         const PIECE: usize = 256;
         let ((indices, components), (_, layout, _, options)) = (self.width, &self.call);
