@@ -1,5 +1,6 @@
 //! The network interfaces of this machine.
 
+use super::devices::Device;
 use crate::error::{Error, Result};
 use coscatter_base::networks::{Interface, Merit};
 use std::cmp::Reverse;
@@ -14,22 +15,14 @@ fn list() -> Result<Vec<if_addrs::Interface>> {
     if_addrs::get_if_addrs().map_err(|error| Error::from_io("listing the network interfaces", error))
 }
 
-fn attribute(interface: &str, name: &str) -> Option<u32> {
-    std::fs::read_to_string(format!("/sys/class/net/{interface}/{name}")).ok()?.trim().parse().ok()
-}
-
-fn is_tunnel(interface: &str) -> bool {
-    let wires = [libc::ARPHRD_ETHER, libc::ARPHRD_INFINIBAND].map(u32::from);
-    attribute(interface, "type").is_some_and(|kind| !wires.contains(&kind))
-}
-
 fn describe(found: &if_addrs::Interface) -> Interface {
     let is_fabric = FABRICS.iter().any(|start| found.name.starts_with(start));
     let prefix_bits = match &found.addr {
         if_addrs::IfAddr::V4(v4) => v4.prefixlen,
         if_addrs::IfAddr::V6(v6) => v6.prefixlen,
     };
-    let merit = Merit { is_listed: false, mbit: attribute(&found.name, "speed").unwrap_or(0), is_fabric };
+    let mbit = Device::of(found).and_then(|it| it.speed()).unwrap_or(0);
+    let merit = Merit { is_listed: false, mbit, is_fabric };
     Interface { ip: found.ip(), prefix_bits, merit }
 }
 
@@ -42,9 +35,14 @@ pub(crate) fn outward() -> Result<Vec<Interface>> {
     Ok(found)
 }
 
-/// That of `ip`, and the best of those that are no worse. None beside a loopback, or a tunnel, which may be there to encrypt.
+/// That of `ip`, and the best of those that are no worse. None unless `ip` is on a [wire](Device::is_wire).
 pub(crate) fn as_good_as(ip: IpAddr) -> Vec<Interface> {
-    if ip.is_loopback() || list().is_ok_and(|all| all.iter().any(|it| it.ip() == ip && is_tunnel(&it.name))) {
+    if ip.is_loopback() {
+        return Vec::new();
+    }
+    let is_wire = |it| Device::of(it).is_some_and(|device| device.is_wire());
+    let here = list().unwrap_or_default();
+    if !here.iter().filter(|it| it.ip() == ip).all(is_wire) {
         return Vec::new();
     }
     let all = outward().unwrap_or_default();
