@@ -32,5 +32,5 @@ Rows marked * were in no author's list.
 |---|---|
 | `Tiles::split` read a value twice, so one that its caller changed meanwhile could add nonsense | fixed |
 | A stray copy was removed on a holder's old yes, which left one copy. A simulated job showed it | [fixed](bug-stray-copies-fill-a-disk.md) |
-| `export` writes 65,536 values from each touched cell on, so a sparse array takes up to 512 KiB of disk for each | open; not run |
+| `export` writes 65,536 values from each touched cell on, so a sparse array takes up to 512 KiB of disk for each | fixed; `test_export.py` counts the file's pages |
 | After its disk has once refused a block, a join's fetching no longer counts as progress against `COSCATTER_JOIN_TIMEOUT` | open; not run. It costs only time |

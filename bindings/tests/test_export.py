@@ -145,3 +145,21 @@ def test_a_sparse_array_takes_a_page_of_the_disk_for_each_touched_cell(tmp_path)
     assert np.array_equal(np.flatnonzero(array), cells) and np.array_equal(array[cells], 2 * cells + 1)
     about = (tmp_path / "out.npy").stat()
     assert 512 * about.st_blocks <= 200 * about.st_blksize
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o640])
+def test_a_file_that_is_replaced_keeps_its_permissions(job, tmp_path, mode):
+    out = tmp_path / "out.npy"
+    out.touch()
+    out.chmod(mode)
+    run("sh", "-c", 'umask 0; exec "$@"', "-", "coscatter", "export", f"--store={job}/store", "--tag=2", out)
+    assert is_same(out, job / "2.npy") and out.stat().st_mode & 0o777 == mode
+
+
+def test_a_block_that_cannot_be_read_comes_from_its_copy(job, tmp_path):
+    store = shutil.copytree(job / "store", tmp_path / "store")
+    file = copies(store, 2, 0)[0]
+    file.unlink()
+    file.mkdir()
+    export([store], 0, tmp_path / "out.npy")
+    assert is_same(tmp_path / "out.npy", job / "0.npy")

@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use coscatter::{Export, Layout, Order};
-use std::fs::Permissions;
-use std::io::Write;
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{self, PathBuf};
 use std::process::ExitCode;
 
@@ -21,7 +21,7 @@ pub struct Args {
     /// The scatter's tag. If several kept ones have it, the newest is taken
     #[arg(long)]
     tag: u64,
-    /// The file to write, for `numpy.load`. One that exists is replaced
+    /// The file to write, for `numpy.load`. One that exists is replaced, and keeps its mode
     file: PathBuf,
 
     /// The number of cells along each axis
@@ -43,6 +43,13 @@ fn parse_box(text: &str) -> Result<Box<[Range<u64>]>> {
     text.split(',').map(range).collect()
 }
 
+/// Lets those use `file` who could use the `replaced` one. If its group cannot be kept, ours gets no rights.
+fn take_access(file: &File, replaced: &Metadata) -> io::Result<()> {
+    let group = Some(replaced.gid());
+    let has_group = fchown(file, Some(replaced.uid()), group).or_else(|_| fchown(file, None, group)).is_ok();
+    file.set_permissions(Permissions::from_mode(replaced.mode() & if has_group { 0o777 } else { 0o707 }))
+}
+
 pub fn write(args: &Args) -> Result<ExitCode> {
     let layout = (!args.shape.is_empty()).then(|| match args.boxes.is_empty() {
         true => Layout::even_grid(&args.shape, &args.parts, Order::C),
@@ -54,14 +61,19 @@ pub fn write(args: &Args) -> Result<ExitCode> {
     ensure!(target.is_file() || !target.exists(), "cannot write {name}: it is no plain file");
     let folder = target.parent().unwrap_or(&target);
     let mut builder = tempfile::Builder::new();
-    builder.prefix(".coscatter-export-").permissions(Permissions::from_mode(0o666));
+    let replaced = target.metadata().ok();
+    let mode = if replaced.is_some() { 0o600 } else { 0o666 };
+    builder.prefix(".coscatter-export-").permissions(Permissions::from_mode(mode));
     let file =
         builder.tempfile_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
     export.write_npy(file.as_file())?;
-    file.as_file()
-        .sync_all()
-        .and_then(|()| Ok(file.persist(&target)?))
-        .with_context(|| format!("cannot write {name}"))?;
+    let finish = || {
+        replaced.map_or(Ok(()), |replaced| take_access(file.as_file(), &replaced))?;
+        file.as_file().sync_all()?;
+        file.persist(&target)?;
+        coscatter::sync_folder(&File::open(folder)?)
+    };
+    finish().with_context(|| format!("cannot write {name}"))?;
     writeln!(std::io::stdout(), "wrote round {} to {name}", export.round())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -83,4 +83,6 @@ pub use os::signals::OneCall;
 pub use os::threads::thread_local_bytes;
 #[doc(hidden)]
 pub use progress::requests::while_wanted;
+#[doc(hidden)] // For `coscatter export`.
+pub use store::sync_folder;
 pub use store::{Export, Restored, restore_stores};

@@ -17,13 +17,18 @@ const KNOWN: &[Format] = &[STATE_FORMAT, BLOCK_FORMAT, JOB_FORMAT];
 ///
 /// Files of all names are looked at, since another version may have other names.
 pub(super) fn check(directory: &File) -> io::Result<()> {
+    check_needing(directory, names::is_in_use)
+}
+
+/// The same for a mere reader, who passes over a file that cannot be read unless it `is_needed`.
+pub(super) fn check_needing(directory: &File, is_needed: fn(&str) -> bool) -> io::Result<()> {
     for name in entries::names(directory)? {
         let (mut bytes, most) =
             (Vec::new(), if names::is_state(&name) { 2 * SLOT_BYTES } else { FORMAT_BYTES });
         match open_in(directory, &name, OFlags::RDONLY)
             .and_then(|it| it.take(most as u64).read_to_end(&mut bytes))
         {
-            Err(error) if names::is_in_use(&name) && error.kind() != io::ErrorKind::NotFound => {
+            Err(error) if is_needed(&name) && error.kind() != io::ErrorKind::NotFound => {
                 return Err(unreadable(&name, &error));
             }
             _ => {}

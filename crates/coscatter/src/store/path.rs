@@ -98,7 +98,7 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
 
 /// Makes the names in a folder durable. A file system that has no such call, as some CIFS and FUSE ones, gives `EINVAL`,
 /// and nothing more can be done there. PostgreSQL and SQLite go on too.
-pub(super) fn sync(folder: &File) -> io::Result<()> {
+pub fn sync(folder: &File) -> io::Result<()> {
     folder
         .sync_all()
         .or_else(|error| if error.raw_os_error() == Some(libc::EINVAL) { Ok(()) } else { Err(error) })

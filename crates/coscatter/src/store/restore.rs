@@ -1,6 +1,6 @@
 //! Makes copies of stores a job of its own: `coscatter store restore`.
 //!
-//! Each store takes one ordinary save of its state, which is atomic, and no block is touched. So a restore that is
+//! Each store takes one ordinary save of its state, which is atomic, and blocks are only synced. So a restore that is
 //! killed leaves each store as it was or restored, and is simply repeated. A job refuses to start on a mix of the two.
 
 use super::folder::{Folder, Place};
@@ -8,10 +8,11 @@ use super::job::name_digest;
 use super::location::locate;
 use super::quarantine::Quarantine;
 use super::state::StateFile;
-use super::{foreign, names};
+use super::{entries, foreign, names, path};
 use crate::error::{Error, Result};
 use coscatter_control::history::state::Timeline;
 use coscatter_control::{RestoreError, restored_state};
+use rustix::fs::OFlags;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -76,11 +77,20 @@ pub fn restore_stores(folders: &[impl AsRef<Path>], name: &str) -> Result<Vec<(P
     if let (Some(folder), true) = (folders.first(), ids.is_empty()) {
         return Err(failure(folder.as_ref(), &"no store has a saved state, so there is no job to restore"));
     }
-    let restore = |path: PathBuf| match Opened::at(&path, timeline).and_then(Opened::save) {
+    let restore = |path: PathBuf| match sync_files(&path).and_then(|()| Opened::at(&path, timeline)?.save()) {
         Ok(restored) => Ok((path, restored)),
         Err(error) => Err(failure(&path, &error)),
     };
     stores.into_iter().map(restore).collect()
+}
+
+/// `cp` and `mv` sync nothing, and the originals may be gone.
+fn sync_files(store: &Path) -> io::Result<()> {
+    let directory = fs::File::open(store)?;
+    for name in entries::names(&directory)?.iter().filter(|name| names::is_in_use(name)) {
+        entries::open_in(&directory, name, OFlags::RDONLY)?.sync_all()?;
+    }
+    path::sync(&directory)
 }
 
 pub(super) fn is_store(path: &Path) -> bool {

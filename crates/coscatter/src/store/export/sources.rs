@@ -121,7 +121,8 @@ fn stores_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
 /// Adds a store's files, and gives its saved state if that is intact.
 fn read_store(store: &Path, files: &mut BTreeMap<BlockId, Vec<BlockFile>>) -> io::Result<Option<State>> {
     let directory = File::open(store)?;
-    foreign::check(&directory)?;
+    // A block has a copy, but the state may be the only one that knows of the last commit.
+    foreign::check_needing(&directory, names::is_state)?;
     for name in entries::names(&directory)?.into_iter().filter(|name| names::is_block(name)) {
         if let Some(id) = open_in(&directory, &name, OFlags::RDONLY).ok().and_then(block::peek) {
             files.entry(id).or_default().push(BlockFile { store: store.to_owned(), name, id });
