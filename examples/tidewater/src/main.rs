@@ -109,7 +109,7 @@ fn run<'a>(
             times.push(StepTime { whole: began.elapsed(), rounds: moved.elapsed() });
         }
         if stored && ((step + 1) % args.checkpoint_every == 0 || world.wants_checkpoint()?) {
-            world.checkpoint((step + 1).into(), &fields.rounds(), all)?;
+            world.checkpoint(state::checkpoint_tag(step + 1, args.steps), &fields.rounds(), all)?;
         }
         *steps_done += 1;
         if world.rank() == 0 {

@@ -1,6 +1,6 @@
 //! All that a rank needs in order to go on, and how it gets that back.
 //!
-//! A checkpoint's items are the particles, its rounds the fields, and its tag the number of steps that were done.
+//! A checkpoint's items are the particles, its rounds the fields, and its tag the number of steps that were done, and of all.
 //! Later rounds may have committed since, but no particles go with those.
 
 use crate::coast::Coast;
@@ -8,6 +8,11 @@ use crate::field::Field;
 use crate::flood::Flood;
 use crate::particles::Particles;
 use coscatter::{Commit, Error, Layout, Max, Min, Or, Round, Sum, World};
+
+/// The number of all `steps` sets their length, so a checkpoint suits no storm with another.
+pub fn checkpoint_tag(steps_done: u32, steps: u32) -> u64 {
+    u64::from(steps) << 32 | u64::from(steps_done)
+}
 
 pub struct State<'a> {
     pub steps_done: u32,
@@ -28,9 +33,14 @@ impl<'a> State<'a> {
             let (particles, fields) = (Particles::new(coast, mine, steps), Fields::open(world, grid, &[])?);
             return Ok(State { steps_done: 0, particles, fields });
         };
-        let (steps_done, items) = (saved.tag() as u32, saved.items());
-        let is_ours = items == particles && (1..=steps).contains(&steps_done);
-        anyhow::ensure!(is_ours, "the store has another storm, of {items} particles, at step {steps_done}");
+        let (steps_done, its_steps, items) = (saved.tag() as u32, (saved.tag() >> 32) as u32, saved.items());
+        // The stores of 0.2.0 lack the number of all steps.
+        let is_ours =
+            items == particles && [0, steps].contains(&its_steps) && (1..=steps).contains(&steps_done);
+        anyhow::ensure!(
+            is_ours,
+            "the store has another storm, of {items} particles, at step {steps_done} of {its_steps}"
+        );
         let particles = Particles::in_step(coast, world.restore(&saved, mine)?, steps_done - 1, steps);
         if world.rank() == 0 {
             // In one write, since ranks that are catching up warn just now, perhaps into the same file.

@@ -120,6 +120,15 @@ fn the_digest_is_the_same_for_any_rank_count_and_policy() {
 }
 
 #[test]
+fn a_checkpoint_of_a_storm_with_other_steps_is_refused() {
+    let mut job = Job::start(1, 10, &[]);
+    assert!(job.ranks.remove(0).wait_with_output().unwrap().status.success());
+    job.steps = 20;
+    let said = String::from_utf8(job.spawn(0).wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("the store has another storm"), "{said}");
+}
+
+#[test]
 fn the_skew_that_is_printed_counts_each_particle_once_for_any_rank_count() {
     let [alone, five] = [1, 5].map(|size| Job::start(size, 12, &[]).line("skew"));
     assert!(alone.contains("6000 writes hit 5 of 5760 cells"), "{alone}");
