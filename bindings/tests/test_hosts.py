@@ -119,3 +119,9 @@ def test_a_bare_close_with_no_thread_to_spare_is_noted_for_the_scripts_next_case
 
 def test_a_join_whose_first_thread_only_just_fits_gives_an_error():
     assert "passed" in run(threadless(), "join")
+
+
+def test_a_recording_is_private_under_any_umask(tmp_path):
+    command = ["env", f"COSCATTER_RECORD={tmp_path}/record", hosts(), "rounds_commit"]
+    launch(1, "sh", "-c", 'umask 0; exec "$@"', "-", *command)
+    assert [it.stat().st_mode & 0o777 for it in tmp_path.rglob("*")] == [0o700, 0o600]

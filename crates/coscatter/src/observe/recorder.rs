@@ -7,6 +7,7 @@ use crate::os::threads;
 use coscatter_os::standard_streams;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -92,8 +93,10 @@ impl Shared {
     }
 
     fn write_to(&self, path: &Path, spared_bytes: u64) -> io::Result<()> {
-        path.parent().map(fs::create_dir_all).transpose()?;
-        let mut file = BufWriter::new(standard_streams::avoid(|| File::create_new(path))?);
+        path.parent().map(|it| fs::DirBuilder::new().recursive(true).mode(0o700).create(it)).transpose()?;
+        let mut file = BufWriter::new(standard_streams::avoid(|| {
+            File::options().write(true).create_new(true).mode(0o600).open(path)
+        })?);
         loop {
             let mut queue = self.wait(PERIOD, |queue| queue.is_closed || queue.bytes > BATCH_BYTES);
             let (lines, is_last) = (std::mem::take(&mut queue.lines), queue.is_closed);
