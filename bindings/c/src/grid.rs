@@ -177,7 +177,8 @@ pub unsafe extern "C" fn coscatter_layout_counted_boxes(
 ) -> Code {
     guard(|| {
         let (layout, grid) = (cleared(layout, "layout")?, given(grid, "grid")?);
-        let ranks = usize::try_from(ranks).map_err(|_| format!("{ranks} is not a number of ranks"))?;
+        let sound = usize::try_from(ranks).ok().filter(|&ranks| ranks <= Layout::MAX_RANKS);
+        let ranks = sound.ok_or_else(|| format!("{ranks} is not a number of ranks"))?;
         let (shape, order) = grid.checked()?;
         // SAFETY: the caller has this many counts and boxes, which are read only during this call.
         let (counts, mut boxes): (Vec<usize>, _) = unsafe {

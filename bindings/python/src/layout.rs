@@ -6,9 +6,6 @@ use crate::grid;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-/// More ranks than any job has: a number over it is a mistake, and would be a huge allocation.
-const MAX_RANKS: usize = 1 << 24;
-
 /// How a distributed array is cut into blocks, one for each rank, in rank order.
 #[pyclass(frozen, eq, module = "coscatter")]
 #[derive(PartialEq)]
@@ -32,7 +29,7 @@ impl Layout {
     #[staticmethod]
     #[pyo3(signature = (cells, ranks, components = 1))]
     fn blocks(cells: u64, ranks: usize, components: u32) -> PyResult<Layout> {
-        if ranks > MAX_RANKS {
+        if ranks > coscatter::Layout::MAX_RANKS {
             return Err(usage(format!("a job cannot have {ranks} ranks; cells come first, then ranks")));
         }
         Ok(Layout(coscatter::Layout::blocks(cells, ranks).with_components(components)))
@@ -87,7 +84,9 @@ impl Layout {
         periodic: Option<&Bound<'_, PyAny>>,
         components: u32,
     ) -> PyResult<Layout> {
-        if parts.iter().fold(1, |ranks: usize, &count| ranks.saturating_mul(count)) > MAX_RANKS {
+        if parts.iter().fold(1, |ranks: usize, &count| ranks.saturating_mul(count))
+            > coscatter::Layout::MAX_RANKS
+        {
             return Err(usage(format!(
                 "a job cannot have {parts:?} ranks; the shape comes first, then the parts"
             )));

@@ -46,7 +46,9 @@ pub enum GridError {
     #[error("a grid has 1 to 3 dimensions and fewer than 2^63 cells, so its shape cannot be {shape:?}")]
     Shape { shape: Vec<u64> },
     /// A grid cannot be cut into so many parts.
-    #[error("a grid of shape {shape:?} cannot be cut into {parts:?} parts: give each dimension 1 or more")]
+    #[error(
+        "a grid of shape {shape:?} cannot be cut into {parts:?} parts: give each dimension 1 or more, and at most 2^20 in all"
+    )]
     Parts { shape: Vec<u64>, parts: Vec<usize> },
     /// A box sticks out, runs backwards or has another number of dimensions.
     #[error("the box of rank {rank} is {its:?} (from 0), which is no part of a grid of shape {shape:?}")]

@@ -59,6 +59,9 @@ pub struct LayoutError {
 }
 
 impl Layout {
+    /// More ranks are taken for a mistake, before they become a vast allocation.
+    pub const MAX_RANKS: usize = 1 << 20;
+
     /// Blocks of `ceil(cells / ranks)` cells. The last may be shorter or empty.
     pub fn blocks(cells: u64, ranks: usize) -> Layout {
         let block = cells.div_ceil(ranks.max(1) as u64);
@@ -215,7 +218,8 @@ impl Layout {
     ) -> Result<Layout, GridError> {
         let (shape, parts) = (shape.as_ref(), parts.as_ref());
         let ranks = parts.iter().try_fold(1_u32, |ranks, &count| ranks.checked_mul(count.try_into().ok()?));
-        let Some(ranks @ 1..) = ranks.filter(|_| parts.len() == shape.len()) else {
+        let fits = |&ranks: &u32| parts.len() == shape.len() && ranks as usize <= Layout::MAX_RANKS;
+        let Some(ranks @ 1..) = ranks.filter(fits) else {
             return Err(GridError::Parts { shape: shape.into(), parts: parts.into() });
         };
         let box_of = |mut rank: u64| {

@@ -182,3 +182,8 @@ fn a_cell_in_a_gap_has_no_number_however_near_it_lies_to_a_box() {
         }
     }
 }
+
+#[test]
+fn an_even_grid_whose_shape_and_parts_are_swapped_is_refused() {
+    assert!(matches!(Layout::even_grid([2, 2], [1025, 1024], Order::C), Err(GridError::Parts { .. })));
+}

@@ -23,8 +23,6 @@ use std::sync::Arc;
 
 /// What each rank adds to an allgather: room for a [`Machine`], two flags and a public key, or for a complaint.
 const SLOT_BYTES: usize = 512;
-/// Keeps a nonsense size from becoming a huge allocation.
-const MAX_SIZE: usize = 1 << 20;
 
 impl Config {
     /// Collective: settles the seeds and the key among `size` ranks that can already talk, so that they
@@ -44,7 +42,7 @@ impl Config {
         size: usize,
         allgather: impl FnMut(&[u8], &mut [u8]) -> io::Result<()>,
     ) -> Result<Config> {
-        if rank >= size || size > MAX_SIZE {
+        if rank >= size || size > coscatter_base::Layout::MAX_RANKS {
             return Err(Error::Usage(format!("cannot join as rank {rank} of {size}")));
         }
         let mut group = Group { size, allgather };
