@@ -4,7 +4,6 @@ import os
 import sys
 
 import numpy as np
-import pytest
 from tools import launch, leave_out, need, run
 
 TWO_STEPS = """
