@@ -19,7 +19,7 @@ module coscatter_checkpoints
     type(coscatter_commit) :: rounds(64)
   end type
 
-  character(*), parameter, private :: UNFIT = 'an array is a pointer to a component, or a transpose: pass a copy'
+  character(*), parameter, private :: UNFIT = 'an array is polymorphic, a pointer to a component, or a transpose: pass a copy'
 
   interface
     ! These two are in descriptors.c.
@@ -153,9 +153,10 @@ contains
     type(*), intent(in), target :: items(..)
     type(argument), intent(out) :: it
     integer(c_size_t), intent(out) :: count, item_bytes
+    integer(c_int32_t), parameter :: ANY_TYPE = 0
     integer :: axis
     item_bytes = element_bytes(items)
-    call describe(items, item_bytes, COSCATTER_I32, it)
+    call describe(items, item_bytes, ANY_TYPE, it)
     count = 1
     do axis = 1, rank(items)
       item_bytes = item_bytes*count

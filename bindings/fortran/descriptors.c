@@ -11,6 +11,8 @@
 #include <unistd.h>
 
 #define MOST_AXES 15
+/* The `type` of a checkpoint's items. */
+#define ANY_TYPE 0
 /* No two neighbouring items are so many bytes apart. Addresses, which litter the stack, are larger. */
 #define MOST_SPAN ((int64_t)1 << 40)
 
@@ -58,7 +60,9 @@ static bool is_allocation(char *first, size_t bytes, double other_bytes) {
  * A block is rounded up, so that of a few items may hold as many structures. Then nothing tells which it is. */
 static bool has_structures(const gfortran_descriptor *native, const argument *it) {
     bool could_be = it->rank > 0 && native->span > it->item_bytes && native->span < (size_t)MOST_SPAN;
-    double as_structures = (double)(it->count - 1) * (double)native->span + (double)it->item_bytes;
+    /* An item of any type may be polymorphic. Then only the span is its true size. */
+    size_t last_bytes = it->type == ANY_TYPE ? native->span : it->item_bytes;
+    double as_structures = (double)(it->count - 1) * (double)native->span + (double)last_bytes;
     return could_be && !(it->is_dense && is_allocation(it->first, it->count * it->item_bytes, as_structures));
 }
 

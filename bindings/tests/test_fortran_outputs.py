@@ -15,6 +15,10 @@ def test_a_checkpoint_takes_no_items_no_rounds_and_a_scalar():
     assert passes("few_items.f90", ranks=2)
 
 
+def test_a_polymorphic_item_is_saved_whole_or_refused():
+    assert passes("polymorphic.f90")
+
+
 def test_the_compiler_refuses_a_checkpoint_of_an_assumed_size(tmp_path):
     need("gfortran", "pkg-config")
     source = tmp_path / "save.f90"
