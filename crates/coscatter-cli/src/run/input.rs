@@ -1,11 +1,12 @@
 //! Rank 0's input. Each start of that rank reads it from the beginning, or a restart would run with other parameters.
 //!
-//! A file is rewound. A pipe can't be, so what rank 0 has read of one is kept, and given to its successor first. Only
+//! A file is rewound. A pipe or a socket can't be, so what rank 0 has read of one is kept, and given to its successor first. Only
 //! what it has read is taken out of the pipe: the rest may be for the script that started us.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, SeekFrom, fstat, seek};
 use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
+use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{PIPE_BUF, SpliceFlags, fcntl_setpipe_size, tee};
 use rustix::stdio::stdin;
 use std::fs::File;
@@ -49,13 +50,14 @@ impl Drop for Running {
 
 impl Input {
     pub fn for_restarts() -> io::Result<Input> {
-        if FileType::from_raw_mode(fstat(stdin())?.st_mode) != FileType::Fifo {
+        let kind = FileType::from_raw_mode(fstat(stdin())?.st_mode);
+        if !matches!(kind, FileType::Fifo | FileType::Socket) {
             return Ok(
                 seek(stdin(), SeekFrom::Current(0)).map_or(Input::Inherited, |start| Input::File { start })
             );
         }
         let ((starts, inbox), is_kept) = (mpsc::channel(), Arc::new(AtomicBool::new(true)));
-        let feeder = Feeder { inbox, next: None, kept: None, kept_bytes: 0, is_kept: is_kept.clone() };
+        let feeder = Feeder { kind, inbox, next: None, kept: None, kept_bytes: 0, is_kept: is_kept.clone() };
         let (is_running, running) = mpsc::channel();
         thread::Builder::new().name("input".into()).spawn(move || {
             feeder.run();
@@ -86,6 +88,8 @@ impl Input {
 }
 
 struct Feeder {
+    /// Some shells make their pipelines of sockets.
+    kind: FileType,
     inbox: Receiver<PipeWriter>,
     /// The pipe of a start that came while the last one's was being fed.
     next: Option<PipeWriter>,
@@ -112,7 +116,7 @@ impl Feeder {
         }
         loop {
             self.wait(PollFd::from_borrowed_fd(stdin(), PollFlags::IN))?;
-            let length = match tee(stdin(), pipe, PIPE_BUF, SpliceFlags::NONBLOCK) {
+            let length = match self.show(pipe, &mut piece) {
                 Err(Errno::AGAIN | Errno::INTR) => continue,
                 copied => copied.ok().filter(|&length| length > 0)?,
             };
@@ -125,6 +129,15 @@ impl Feeder {
             }
             goes_on?;
         }
+    }
+
+    /// Copies the input's next `piece` to the `pipe`, without taking it.
+    fn show(&self, pipe: &PipeWriter, piece: &mut [u8]) -> rustix::io::Result<usize> {
+        if self.kind == FileType::Fifo {
+            return tee(stdin(), pipe, piece.len(), SpliceFlags::NONBLOCK);
+        }
+        let (length, _) = recv(stdin(), &mut *piece, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
+        rustix::io::write(pipe, &piece[..length])
     }
 
     fn keep(&mut self, piece: &[u8]) -> Option<()> {
