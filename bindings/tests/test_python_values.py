@@ -128,6 +128,15 @@ def test_a_checkpoint_takes_numpys_integers_as_rounds(tmp_path):
         assert [commit.round for commit in world.last_checkpoint().rounds] == [result.round]
 
 
+def test_a_restore_into_some_fields_leaves_the_others_alone(tmp_path):
+    particles = np.array([(1, 2, 3)] * 2, [("x", "f8"), ("mass", "f8"), ("v", "f8")])
+    with coscatter.join(store=tmp_path / "store", job="fields") as world:
+        world.checkpoint(1, [], particles[["x", "v"]])
+        particles[:] = 0, 7, 0
+        world.restore(world.last_checkpoint(), out=particles[["x", "v"]])
+    assert particles.tolist() == [(1, 7, 3)] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy makes an empty list float64")
 def test_known_issue_a_rank_may_pass_empty_lists_to_a_scatter_of_integers():
     program = """

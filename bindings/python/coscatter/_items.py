@@ -45,4 +45,20 @@ def to_restore(
         raise UsageError("out must be a writeable, unmasked array in C order")
     elif out.ndim > 1 and len(out) != len(items):
         raise UsageError(f"out has {len(out)} rows for {len(items)} items")
+    elif _has_gaps(out.dtype):
+        # The gaps of a view such as `particles[["x", "v"]]` are the other fields.
+        return out, _bytes_of(np.empty(out.shape, out.dtype))
     return out, _bytes_of(np.asarray(out))
+
+
+def restored(out: NDArray[Any], its_bytes: NDArray[np.uint8]) -> NDArray[Any]:
+    """The array from `to_restore`, once its bytes have been filled."""
+    if not np.may_share_memory(out, its_bytes):
+        out[...] = np.ndarray(out.shape, out.dtype, its_bytes)
+    return out
+
+
+def _has_gaps(dtype: np.dtype[Any]) -> bool:
+    fields = [dtype[name] for name in dtype.names or ()]
+    used = sum(field.itemsize for field in fields)
+    return bool(fields) and (used != dtype.itemsize or any(_has_gaps(field.base) for field in fields))

@@ -107,7 +107,8 @@ pub(crate) fn restore<'py>(
         .call_method1("to_restore", (&items, saved.item_bytes(), dtype, out))?
         .extract()?;
     let items = items.getattr("start")?.extract()?..items.getattr("stop")?.extract()?;
-    let mut bytes = bytes.try_readwrite().map_err(|_| usage("out is in use by another call"))?;
-    let bytes = bytes.as_slice_mut()?;
-    waiting::blocking(py, || world.restore_into(saved, items, bytes)).map(|()| out)
+    let mut room = bytes.try_readwrite().map_err(|_| usage("out is in use by another call"))?;
+    let room = room.as_slice_mut()?;
+    waiting::blocking(py, || world.restore_into(saved, items, room))?;
+    py.import("coscatter._items")?.call_method1("restored", (out, &bytes))
 }
