@@ -23,6 +23,8 @@ pub enum DiskRequest {
     LoadFew(BlockId, u64),
     /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
+    /// Forget the unsealed writing of a block, and keep an earlier one that is sealed.
+    Discard(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
     SetAside(BlockId),
     /// Forget a sealed block of another history, and leave its bytes to the user for good.
@@ -33,6 +35,8 @@ pub enum DiskRequest {
     KeepDamaged,
     /// Look now whether the sealed blocks are still there, and answer [`DiskReply::Gone`] for each that is not.
     CheckBlocks,
+    /// Read every sealed block again, between later requests. The bad ones are reported, and then [`DiskReply::Reread`] comes.
+    Reread,
     /// Look for other ranks' stores beside this one.
     LookBeside,
     /// List the stores beside this one that have a saved state. If the folders are many, only those whose
@@ -42,8 +46,10 @@ pub enum DiskRequest {
     Annex(Vec<Rank>),
     /// Save each state in the annexed store of that rank, and make all their blocks this store's too, durably.
     SaveAnnexed(Vec<(Rank, Bytes)>),
-    /// Remove the blocks of the annexed stores, and let go of them. Their saved states stay.
-    ClearAnnexed,
+    /// Let go of the annexed stores. Their files stay, and their damaged ones go the way of this store's.
+    ReleaseAnnexed,
+    /// Remove these blocks from the stores that were annexed.
+    DropAnnexed(Vec<BlockId>),
 }
 
 /// A store beside a rank's own, which that rank has locked and verified.
@@ -97,6 +103,8 @@ pub struct Batch {
     pub records: Vec<Bytes>,
     /// How many the whole block has.
     pub total: u64,
+    /// Names this writing of the block. Another may cut the same values into other records.
+    pub stamp: u64,
 }
 
 /// The store's answers, in the order of the requests. An error is a sentence for the user.
@@ -112,6 +120,12 @@ pub enum DiskReply {
     Loaded(BlockId, Result<Batch, String>),
     /// Answers it after an error that may pass, and so says nothing about the block.
     NotNow(BlockId, String),
+    /// The disk gives an error for a sealed block's file, which the store goes on trying to read. This can come at any time.
+    Unreadable(BlockId, String),
+    /// Such a file has been read whole.
+    Readable(BlockId),
+    /// Answers [`DiskRequest::Reread`], perhaps after later requests.
+    Reread,
     /// A sealed block has gone from the disk. The store also looks by itself, so this can come at any time.
     Gone(BlockId, String),
     /// Answers [`DiskRequest::LookBeside`]. A store that has looked as it opened says this unasked.

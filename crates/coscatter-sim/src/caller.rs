@@ -49,7 +49,8 @@ struct Open {
 /// A request that is no call.
 enum Errand {
     Read(Question),
-    Open(Record),
+    /// With whether nothing excuses a copy for being out of reach.
+    Open(Record, bool),
     Restore(Restore),
 }
 
@@ -122,12 +123,14 @@ impl Caller {
             (_, Some(Errand::Restore(restore)), answer) => {
                 restore.answered(judge, answer)?.into_iter().for_each(|next| self.ask_for(next))
             }
-            (_, Some(Errand::Open(asked)), Answer::Committed { record, block, .. }) if asked == record => {
+            (_, Some(Errand::Open(asked, _)), Answer::Committed { record, block, .. }) if asked == record => {
                 judge.block(rank, &record, block.as_deref())?
             }
-            (_, Some(Errand::Open(asked)), Answer::Expired(_))
+            (_, Some(Errand::Open(asked, _)), Answer::Expired(_))
                 if self.commit_state.has_expired(asked.round)
                     && !self.commit_state.keeps(asked.block(rank)) => {}
+            (_, Some(Errand::Open(asked, false)), Answer::Unavailable(_))
+                if judge.losses.may_have_spoiled(asked.block(rank)) => {}
             (_, _, answer) => bail!("rank {rank} did not expect {answer:?} for {ticket:?}"),
         }
         Ok(())
@@ -437,7 +440,7 @@ impl Caller {
         let [open, read] = [self.ticket(), self.ticket()];
         self.requests.extend([Request::Open(open, record.round), Request::Read(read, record, layout, runs)]);
         self.errands.extend([
-            (open, Errand::Open(record)),
+            (open, Errand::Open(record, must_reach)),
             (read, Errand::Read(Question { record, cells, must_reach })),
         ]);
     }

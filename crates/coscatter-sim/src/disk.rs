@@ -2,8 +2,9 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
+use coscatter_base::codec::checksum;
 use coscatter_base::{
-    AnnexedStore, Batch, BlockId, DiskReply, DiskRequest, Location, OtherStore, Outcome, Rank, Round,
+    AnnexedStore, Batch, BlockId, DiskReply, DiskRequest, Location, OtherStore, Outcome, Rank, Round, mix,
 };
 use coscatter_control::history::state::Timeline;
 use coscatter_control::restored_state;
@@ -67,10 +68,21 @@ pub enum Fate {
     Damaged,
 }
 
+/// What is wrong with the middle of one block's file. It shows only when that is read, and lasts as long as the file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(not(test), expect(dead_code))]
+pub enum Flaw {
+    Rot,
+    ReadError,
+}
+
 #[derive(Default)]
 pub struct Disk {
     pub image: Image,
     pub health: Health,
+    pub flaws: BTreeMap<BlockId, Flaw>,
+    /// What the store has found out about its files, and says before its next reply.
+    pub findings: Vec<DiskReply>,
     /// What each wait for the device takes, beyond the usual.
     pub stall: Duration,
     pub queue: VecDeque<DiskRequest>,
@@ -83,6 +95,10 @@ pub struct Disk {
     /// The stores on its machine that no rank has as its own, and those of them that it has annexed.
     pub beside: Rc<RefCell<BTreeMap<Rank, Image>>>,
     annexed: Vec<Rank>,
+}
+
+fn error() -> String {
+    "a simulated fault".to_owned()
 }
 
 impl Disk {
@@ -102,6 +118,7 @@ impl Disk {
                 DiskRequest::Append(..)
                     | DiskRequest::Flush(_)
                     | DiskRequest::Remove(_)
+                    | DiskRequest::Discard(_)
                     | DiskRequest::Load(_, 1..)
                     | DiskRequest::LoadOne(_, 1..)
             )
@@ -111,7 +128,6 @@ impl Disk {
     /// Carries out the next request.
     pub fn step(&mut self, rng: &mut Rng) -> Option<DiskReply> {
         let (sound, failing) = (self.health == Health::Sound, self.health == Health::Failing);
-        let error = || "a simulated fault".to_owned();
         match self.queue.pop_front()? {
             DiskRequest::Append(id, record) => {
                 let draft = self.drafts.entry(id).or_insert(Some(Vec::new()));
@@ -128,6 +144,10 @@ impl Disk {
                 self.removed.extend(self.image.sealed.remove_entry(&id));
                 None
             }
+            DiskRequest::Discard(id) => {
+                self.drafts.remove(&id);
+                None
+            }
             DiskRequest::SetAside(id) => {
                 self.image.damaged.extend(self.image.sealed.remove(&id).map(|_| id));
                 None
@@ -140,16 +160,22 @@ impl Disk {
                 self.image.damaged.clear();
                 None
             }
-            DiskRequest::CheckBlocks | DiskRequest::LookBeside => None,
+            DiskRequest::CheckBlocks | DiskRequest::LookBeside | DiskRequest::ReleaseAnnexed => None,
+            DiskRequest::Reread => {
+                self.flaws.retain(|id, _| self.image.sealed.contains_key(id));
+                self.findings.extend(self.flaws.iter().map(|(&id, flaw)| match flaw {
+                    Flaw::Rot => DiskReply::Gone(id, error()),
+                    Flaw::ReadError => DiskReply::Unreadable(id, error()),
+                }));
+                Some(DiskReply::Reread)
+            }
             DiskRequest::FindStores(..) => Some(DiskReply::Found(self.others(|_| true))),
             DiskRequest::Annex(ranks) => Some(DiskReply::Annexed(self.annex(ranks))),
             DiskRequest::SaveAnnexed(states) => self.save_annexed(states),
-            DiskRequest::ClearAnnexed => {
-                let (mut beside, annexed) = (self.beside.borrow_mut(), std::mem::take(&mut self.annexed));
-                beside
-                    .iter_mut()
-                    .filter(|(rank, _)| annexed.contains(rank))
-                    .for_each(|(_, it)| it.sealed.clear());
+            DiskRequest::DropAnnexed(blocks) => {
+                let mut beside = self.beside.borrow_mut();
+                let annexed = beside.iter_mut().filter(|(rank, _)| self.annexed.contains(rank));
+                annexed.for_each(|(_, it)| it.sealed.retain(|id, _| !blocks.contains(id)));
                 None
             }
             DiskRequest::Seal(id) => {
@@ -159,6 +185,7 @@ impl Disk {
                 self.back_up();
                 self.removed.retain(|(removed, _)| *removed != id && rng.bool());
                 self.image.sealed.insert(id, records.into());
+                self.flaws.remove(&id);
                 Some(DiskReply::Sealed(id, Ok(())))
             }
             DiskRequest::Save(state) => {
@@ -173,25 +200,32 @@ impl Disk {
             DiskRequest::Load(id, _) | DiskRequest::LoadOne(id, _) if !sound && rng.one_in(8) => {
                 Some(DiskReply::NotNow(id, error()))
             }
-            DiskRequest::LoadOne(id, number) => {
-                let one = |all: &Rc<[Bytes]>| Batch {
-                    records: Vec::from_iter(all.get(number as usize).cloned()),
-                    total: all.len() as u64,
-                };
-                Some(DiskReply::Loaded(
-                    id,
-                    self.image.sealed.get(&id).filter(|_| !failing).map(one).ok_or_else(error),
-                ))
-            }
+            DiskRequest::LoadOne(id, number) => Some(self.load(id, number, usize::MAX)),
+            // Blocks here are small, so each disk has a number of batches and not a size.
             DiskRequest::Load(id, first) | DiskRequest::LoadFew(id, first) => {
-                // Blocks here are small, so each disk has a number of batches and not a size.
-                let batch = |all: &Rc<[Bytes]>| {
-                    let most = all.len().div_ceil(1 + (self.image.id % 3) as usize);
-                    let records = all.iter().skip(first as usize).take(most).cloned().collect();
-                    Batch { records, total: all.len() as u64 }
-                };
-                let records = self.image.sealed.get(&id).filter(|_| !failing);
-                Some(DiskReply::Loaded(id, records.map(batch).ok_or_else(error)))
+                Some(self.load(id, first, 1 + (self.image.id % 3) as usize))
+            }
+        }
+    }
+
+    /// Reads one of so many `batches` of a block.
+    fn load(&mut self, id: BlockId, first: u64, batches: usize) -> DiskReply {
+        let Some(all) = self.image.sealed.get(&id).filter(|_| self.health != Health::Failing) else {
+            return DiskReply::Loaded(id, Err(error()));
+        };
+        let (first, most) = (first as usize, all.len().div_ceil(batches));
+        match self.flaws.get(&id).filter(|_| (first..first.saturating_add(most)).contains(&(all.len() / 2))) {
+            Some(Flaw::Rot) => DiskReply::Loaded(id, Err(error())),
+            Some(Flaw::ReadError) => {
+                self.findings.push(DiskReply::Unreadable(id, error()));
+                DiskReply::NotNow(id, error())
+            }
+            None => {
+                let records = all.iter().skip(first).take(most).cloned().collect();
+                // Two writings whose records begin alike are interchangeable.
+                let stamp =
+                    all.iter().fold(0, |sum, it| mix(sum ^ u64::from(checksum(&it[..it.len().min(24)]))));
+                DiskReply::Loaded(id, Ok(Batch { records, total: all.len() as u64, stamp }))
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! An annexed store is locked, reports its recovery state, and saves the promise and the epoch, like a rank's. Its
 //! blocks enter this rank's store with the promise, so no epoch depends on its staying annexed. When the epoch begins it is
-//! left with only its saved state, which shows any later start that the job has gone on.
+//! let go. Its blocks stay until they have two holders, and its state shows any later start that the job has gone on.
 
 use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary};
@@ -188,7 +188,7 @@ impl Control {
             self.save(mail, Saver::EpochConfig);
         }
         if !std::mem::take(&mut self.annexing.held).is_empty() {
-            self.out.push_back(Output::Disk(DiskRequest::ClearAnnexed));
+            self.out.push_back(Output::Disk(DiskRequest::ReleaseAnnexed));
         }
     }
 }

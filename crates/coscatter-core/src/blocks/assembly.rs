@@ -46,6 +46,8 @@ pub(super) struct Assembly {
     total: u64,
     /// The first record of the batch that is on its way.
     asked: Option<u64>,
+    /// Of the writing that the batches so far were from.
+    stamp: Option<u64>,
 }
 
 impl Assembly {
@@ -55,13 +57,40 @@ impl Assembly {
 
     pub fn checking() -> Assembly {
         let (waiting, total) = (VecDeque::new(), u64::MAX);
-        Assembly { recycler: None, block: None, waiting, waiting_bytes: 0, received: 0, total, asked: None }
+        Assembly {
+            recycler: None,
+            block: None,
+            waiting,
+            waiting_bytes: 0,
+            received: 0,
+            total,
+            asked: None,
+            stamp: None,
+        }
     }
 
     /// The first record of the next batch, if it is time to ask for that.
     pub fn ask(&mut self) -> Option<u64> {
         let is_due = self.asked.is_none() && self.received < self.total && self.waiting_bytes <= BATCH_BYTES;
         is_due.then(|| *self.asked.insert(self.received))
+    }
+
+    /// The batch that was asked for will not come.
+    pub fn unask(&mut self) {
+        self.asked = None;
+    }
+
+    pub fn builds(&self) -> bool {
+        self.recycler.is_some()
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.stamp.is_some()
+    }
+
+    /// Whether a batch with this stamp goes with the earlier ones.
+    pub fn accepts(&mut self, stamp: u64) -> bool {
+        *self.stamp.get_or_insert(stamp) == stamp
     }
 
     pub fn push(&mut self, record: Bytes) {

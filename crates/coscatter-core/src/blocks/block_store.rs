@@ -34,14 +34,18 @@ pub(crate) struct BlockStore {
     /// Blocks and copies on the disk, and those of them that are whole and synced.
     pub(super) written: BTreeSet<BlockId>,
     pub(super) sealed: BTreeSet<BlockId>,
+    /// The sealed blocks whose files give errors. Such a file stays until a new one is sealed, since it may be the last.
+    pub(super) unreadable: BTreeSet<BlockId>,
+    /// The blocks of which a writing has begun and not ended.
+    drafts: BTreeSet<BlockId>,
+    /// The blocks of the stores that were annexed for the next epoch.
+    pub(super) annexed: BTreeSet<BlockId>,
     /// The first index of each owner's latest call. It can come before this rank is in that round, or that epoch.
     first_indices: BTreeMap<Rank, (BlockId, u64)>,
     /// Blocks that have all their pieces, and wait for that.
     unindexed: BTreeSet<BlockId>,
     /// Blocks that had expired when this process joined. After a restore that missed some stores, they may be the last whole results.
     pub(super) withheld: BTreeSet<BlockId>,
-    /// The last checkpoint that this rank has begun to store, which may yet commit.
-    pub open_checkpoint: Option<(Round, EpochId)>,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,
@@ -57,6 +61,9 @@ impl BlockStore {
     pub fn acquire(&mut self, blocks: &[BlockId]) {
         self.written.extend(blocks);
         self.sealed.extend(blocks);
+        self.annexed.extend(blocks);
+        // That store may have some.
+        self.has_damaged = true;
     }
 
     pub fn block(&self, id: BlockId) -> Option<&Arc<Block>> {
@@ -87,6 +94,7 @@ impl BlockStore {
 
     pub fn append(&mut self, id: BlockId, record: Bytes) {
         self.written.insert(id);
+        self.drafts.insert(id);
         self.disk.push_back(DiskRequest::Append(id, record));
     }
 
@@ -110,7 +118,7 @@ impl BlockStore {
         match self.first_indices.get(&id.owner) {
             Some(&(of, first_index)) if of == id => {
                 self.append(id, encode(&first_index).into());
-                self.disk.push_back(DiskRequest::Seal(id));
+                self.seal_fetched(id);
             }
             _ => _ = self.unindexed.insert(id),
         }
@@ -118,20 +126,35 @@ impl BlockStore {
 
     /// Ends a block that has all its records, as another holder had them.
     pub(super) fn seal_fetched(&mut self, id: BlockId) {
+        self.drafts.remove(&id);
         self.disk.push_back(DiskRequest::Seal(id));
     }
 
     pub(super) fn mark_sealed(&mut self, id: BlockId) {
+        self.unreadable.remove(&id);
         self.sealed.extend(self.written.get(&id));
     }
 
     pub(super) fn remove_stored(&mut self, id: BlockId) {
         self.unindexed.remove(&id);
         self.sealed.remove(&id);
-        self.disk.extend(self.written.take(&id).map(DiskRequest::Remove));
+        self.unreadable.remove(&id);
+        if self.written.remove(&id) | self.drafts.remove(&id) {
+            self.disk.push_back(DiskRequest::Remove(id));
+        }
+    }
+
+    /// Drops what there is of a block, but for a sealed file.
+    pub(super) fn discard(&mut self, id: BlockId) {
+        if self.sealed.contains(&id) {
+            self.disk.extend(self.drafts.take(&id).map(DiskRequest::Discard));
+        } else {
+            self.remove_stored(id);
+        }
     }
 
     pub(super) fn set_aside(&mut self, id: BlockId) {
+        self.unreadable.remove(&id);
         self.sealed.remove(&id);
         self.disk.extend(self.written.take(&id).map(DiskRequest::SetAside));
         self.has_damaged = true;
@@ -148,6 +171,11 @@ impl BlockStore {
 
     pub fn is_stored(&self, id: BlockId) -> bool {
         self.sealed.contains(&id)
+    }
+
+    /// Whether a block is sealed, and nothing is known against its file.
+    pub(super) fn is_sound(&self, id: BlockId) -> bool {
+        self.sealed.contains(&id) && !self.unreadable.contains(&id)
     }
 
     /// The blocks on the disk that a restart would find.

@@ -1,32 +1,61 @@
-//! Gives up stray copies when the disk is full.
+//! Gives up the copies that an earlier placement of the ranks has left behind.
 //!
-//! After ranks have moved, a disk holds copies for its old primaries beside those for its new ones. They are kept until
-//! they expire, unless they stand in the way of that. Invariant: one goes only after its owner and its owner's
-//! partner have both said, in this epoch and since the disk last refused a block, that they have the block on their disks.
+//! Those in annexed stores go as soon as they can. Stray ones on this rank's own disk stay until they expire, unless
+//! room is short. Invariant: a copy of a kept block goes only after both its proper holders have said, in this epoch
+//! and in answer to one question, that they have it sound; or after all ranks have caught up with no block lost.
 
 use super::Results;
-use super::message::{Message, Nonce};
-use coscatter_base::{BlockId, Rank};
+use super::message::Message;
+use super::repair::RETRY_GAP;
+use coscatter_base::{BlockId, DiskRequest, EpochId, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct ExtraReplicas {
-    asked: BTreeMap<(BlockId, Rank), Nonce>,
-    confirmed: BTreeSet<(BlockId, Rank)>,
+    /// The blocks that annexed stores still have.
+    annexed: BTreeSet<BlockId>,
+    /// A disk that this rank may share has refused a block in this epoch.
+    is_room_short: bool,
+    polls: BTreeMap<BlockId, Poll>,
+    /// When the holders are asked next.
+    pub wake_at: Option<Time>,
+}
+
+struct Poll {
+    unanswered: Vec<Rank>,
+    is_held: bool,
+}
+
+impl ExtraReplicas {
+    /// An epoch begins, for which stores with these blocks were annexed.
+    pub fn restart(&mut self, now: Time, mut annexed: BTreeSet<BlockId>) {
+        annexed.append(&mut self.annexed);
+        *self = ExtraReplicas { wake_at: annexed.first().map(|_| now), annexed, ..ExtraReplicas::default() };
+    }
 }
 
 impl Results {
-    /// The ranks that must hold a block of which this rank has a stray copy. None for any other block.
-    fn proper_holders(&self, me: Rank, id: BlockId) -> Option<[Rank; 2]> {
-        let topology = self.holders.as_ref()?.roster.topology();
-        let is_known = id.owner.index() < topology.size() && self.commit_state.keeps(id);
-        let holders = [id.owner, is_known.then(|| topology.partner(id.owner))??];
-        (!holders.contains(&me)).then_some(holders)
+    /// This rank's disk, or one that it may share, has refused a block.
+    pub(super) fn give_room(&mut self) {
+        // Without their room a rank may never catch up, and so nobody may ever hear whether a block is lost.
+        self.block_store.release_withheld(self.has_lost_any());
+        self.extra_replicas.is_room_short = true;
+        if self.strays().next().is_some() {
+            self.extra_replicas.wake_at.get_or_insert(Time::ZERO);
+        }
     }
 
-    /// The disk has refused a block, and the others of its host may have withheld ones on it.
+    /// The copies on this rank's own disk that should go.
+    fn strays(&self) -> impl Iterator<Item = BlockId> {
+        let holders = self.holders.as_ref().filter(|_| self.extra_replicas.is_room_short);
+        let is_stray =
+            move |id: &BlockId| holders.is_some_and(|it| !it.must_hold(self.settings.rank, id.owner));
+        self.block_store.stored().filter(is_stray).filter(|&id| self.commit_state.keeps(id))
+    }
+
+    /// The disk has refused a block, and the others of its host may have files on it that can go.
     pub(super) fn ask_for_room(&self, mail: &mut Mail) {
         let Some(holders) = self.holders.as_ref() else { return };
         let (me, topology) = (mail.me, holders.roster.topology());
@@ -35,28 +64,48 @@ impl Results {
         }
     }
 
-    /// The disk has refused a block. A fetch from beyond the end brings no records, and says whether there are any.
-    pub(super) fn ask_about_extra_replicas(&mut self, mail: &mut Mail) {
-        // A holder may have lost the block since it last answered.
-        self.extra_replicas.confirmed.clear();
-        for id in Vec::from_iter(self.block_store.stored()) {
-            for holder in self.proper_holders(mail.me, id).into_iter().flatten() {
-                if let Entry::Vacant(unasked) = self.extra_replicas.asked.entry((id, holder)) {
-                    let nonce = *unasked.insert(self.repair.new_nonce());
-                    mail.send(holder, Topic::Results, &Message::Fetch(nonce, id, u64::MAX));
+    /// Asks the proper holders about each copy that should go, if it is time.
+    pub(super) fn poll_holders(&mut self, mail: &mut Mail) {
+        if self.extra_replicas.wake_at.take_if(|at| *at <= mail.now).is_none() {
+            return;
+        }
+        let commit_state = self.commit_state.clone();
+        self.drop_annexed(|id| !commit_state.keeps(id));
+        let strays = Vec::from_iter(self.strays());
+        let (Some(holders), extra) = (&self.holders, &mut self.extra_replicas) else { return };
+        for id in strays.into_iter().chain(extra.annexed.iter().copied()) {
+            extra.wake_at = Some(mail.now + RETRY_GAP);
+            if let Entry::Vacant(unasked) = extra.polls.entry(id) {
+                let unanswered = Vec::from_iter(holders.roster.topology().holders(id.owner));
+                for &holder in &unasked.insert(Poll { unanswered, is_held: true }).unanswered {
+                    mail.send(holder, Topic::Results, &Message::Check(holders.epoch, id));
                 }
             }
         }
     }
 
-    pub(super) fn hear_about_extra_replica(&mut self, me: Rank, from: Rank, nonce: Nonce, total: u64) {
-        let mut answered =
-            self.extra_replicas.asked.extract_if(.., |(_, of), its| (*of, *its) == (from, nonce));
-        let Some(((id, _), _)) = answered.next().filter(|_| total > 0) else { return };
-        self.extra_replicas.confirmed.insert((id, from));
-        let has_it = |holder: &Rank| self.extra_replicas.confirmed.contains(&(id, *holder));
-        if self.proper_holders(me, id).is_some_and(|holders| holders.iter().all(has_it)) {
-            self.block_store.remove_stored(id);
+    pub(super) fn answer_check(&self, mail: &mut Mail, from: Rank, epoch: EpochId, id: BlockId) {
+        let is_held = self.holders.as_ref().is_some_and(|it| it.epoch == epoch)
+            && !self.is_checking_files()
+            && self.block_store.is_sound(id);
+        mail.send(from, Topic::Results, &Message::Checked(epoch, id, is_held));
+    }
+
+    pub(super) fn hear_check(&mut self, from: Rank, epoch: EpochId, id: BlockId, is_held: bool) {
+        let Some(holders) = self.holders.as_ref().filter(|it| it.epoch == epoch) else { return };
+        let Entry::Occupied(mut poll) = self.extra_replicas.polls.entry(id) else { return };
+        poll.get_mut().unanswered.retain(|&holder| holder != from);
+        poll.get_mut().is_held &= is_held;
+        if poll.get().unanswered.is_empty() && poll.remove().is_held {
+            if self.extra_replicas.is_room_short && !holders.must_hold(self.settings.rank, id.owner) {
+                self.block_store.remove_stored(id);
+            }
+            self.drop_annexed(|it| it == id);
         }
+    }
+
+    pub(super) fn drop_annexed(&mut self, is_spare: impl Fn(BlockId) -> bool) {
+        let spare = Vec::from_iter(self.extra_replicas.annexed.extract_if(.., |&id| is_spare(id)));
+        self.block_store.disk.extend((!spare.is_empty()).then_some(DiskRequest::DropAnnexed(spare)));
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! A fetch is served without state, since each request names its first record. So a holder has one batch in memory
 //! for each rank that asks, and never the block. Blocks for this rank's memory are built one after another.
+//!
+//! Invariant: a request that the disk fails is refused, and never kept. Whoever still wants the block asks again.
 
 use super::Results;
 use super::assembly::{Assembly, Quantum};
-use super::message::{Message, Nonce, Refusal};
+use super::message::{Lack, Message, Nonce, Refusal};
 use super::replies::Replies;
-use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{BATCH_BYTES, Batch, BlockId, DiskRequest, Rank, Time};
 use coscatter_channel::{Mail, Topic};
@@ -17,11 +18,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Added to the number of a record that a caller restores, this asks for a short batch from there on, encoded as one.
+/// Added to the number of a record that a caller restores, this asks for a short batch from there on: its stamp and its
+/// records, encoded as one. Batches with different stamps do not go together.
 pub const AND_FOLLOWING: u64 = 1 << 63;
 
-/// How long after [`DiskReply::NotNow`](coscatter_base::DiskReply::NotNow) a block is asked for again.
-const RELOAD_GAP: Duration = Duration::from_millis(200);
+/// How often the fetches that wait for address space are looked at.
+const LINE_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub(super) struct Load {
@@ -32,7 +34,8 @@ pub(super) struct Load {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Purpose {
-    Fetch(Rank, Nonce),
+    /// With whether a caller waits for it.
+    Fetch(Rank, Nonce, bool),
     Build,
     /// One record of a checkpoint.
     Restore(Rank),
@@ -44,23 +47,22 @@ pub(super) enum Purpose {
 pub(super) struct Loads {
     /// What the disk has been asked, in the order in which it answers.
     asked: VecDeque<Load>,
-    /// What must be asked for again, and whether that has been warned of. A build then starts afresh.
-    later: VecDeque<(Time, Load)>,
+    /// The last load failed, which has been warned of.
     is_short: bool,
     /// The fetches that wait their turn for address space, and when to look again if no acknowledgement comes.
     in_line: VecDeque<Load>,
     look_at: Time,
     /// The records that have been sent, and not yet acknowledged.
     pub under_way: Replies,
-    /// The blocks that are wanted in memory, and the reads that wait for each.
-    wanted: BTreeMap<BlockId, Vec<(Rank, Message)>>,
+    /// The blocks that are wanted in memory, and the reads that wait for each, until when.
+    wanted: BTreeMap<BlockId, Vec<(Rank, Message, Time)>>,
     queue: VecDeque<BlockId>,
     building: Option<(BlockId, Assembly)>,
 }
 
 impl Loads {
     /// Has a block built, and gives the reads that wait for it.
-    pub fn want(&mut self, id: BlockId) -> &mut Vec<(Rank, Message)> {
+    pub fn want(&mut self, id: BlockId) -> &mut Vec<(Rank, Message, Time)> {
         self.wanted.entry(id).or_insert_with(|| {
             self.queue.push_back(id);
             Vec::new()
@@ -73,7 +75,7 @@ impl Loads {
 
     pub fn wake_at(&self) -> Option<Time> {
         let look_at = self.in_line.front().map(|_| self.look_at);
-        self.later.front().map(|(at, _)| *at).into_iter().chain(look_at).min()
+        self.wanted.values().filter_map(|reads| Some(reads.first()?.2)).chain(look_at).min()
     }
 
     fn take_asked(&mut self, id: BlockId) -> Option<Load> {
@@ -86,19 +88,17 @@ impl Loads {
         builds.for_each(|load| load.purpose = Purpose::Nothing);
     }
 
-    fn put_off(&mut self, now: Time, load: Load, error: &str) {
+    fn warn(&mut self, BlockId { owner, round, .. }: BlockId, error: &str) {
         if !std::mem::replace(&mut self.is_short, true) {
-            let BlockId { owner, round, .. } = load.id;
             tracing::warn!("cannot load the block of rank {owner} of round {round} for now: {error}");
         }
-        if load.purpose == Purpose::Build {
-            self.stop_building();
-        }
-        self.wait(now, load);
     }
+}
 
-    pub fn wait(&mut self, now: Time, load: Load) {
-        self.later.push_back((now + RELOAD_GAP, load));
+/// Tells a reader to ask again.
+fn put_off(mail: &mut Mail, from: Rank, read: &Message) {
+    if let Message::Read { nonce, .. } = *read {
+        mail.send(from, Topic::Results, &Message::Refusal(nonce, Refusal::NotYet));
     }
 }
 
@@ -112,24 +112,64 @@ impl Results {
     }
 
     /// Has a batch read for a fetch, after those that came before it.
-    pub(super) fn load_in_turn(&mut self, load: Load) {
-        if self.loads.in_line.is_empty() && self.has_room_for_batch() {
-            self.load(load);
-        } else {
+    pub(super) fn load_in_turn(&mut self, mail: &mut Mail, load: Load) {
+        if self.block_store.is_sound(load.id) {
             self.loads.in_line.push_back(load);
+            self.serve_line(mail);
+        } else {
+            self.refuse(mail, load);
         }
     }
 
     pub(super) fn serve_line(&mut self, mail: &mut Mail) {
         while let Some(&load) = self.loads.in_line.front().filter(|_| self.has_room_for_batch()) {
             self.loads.in_line.pop_front();
-            if self.block_store.sealed.contains(&load.id) {
+            if self.block_store.is_sound(load.id) {
                 self.load(load);
             } else {
-                self.loads.wait(mail.now, load);
+                self.refuse(mail, load);
             }
         }
-        self.loads.look_at = mail.now + RELOAD_GAP;
+        self.loads.look_at = mail.now + LINE_GAP;
+    }
+
+    /// Why this rank has not given a block's records.
+    ///
+    /// Whoever names a block has heard that its round committed, even if this rank has not yet.
+    pub(super) fn lack(&self, id: BlockId) -> Lack {
+        let is_past = self.commit_state.has_expired(id.round)
+            || self.commit_state.checkpoint().is_some_and(|last| last.round > id.round);
+        let is_storing = self.repair.is_storing(id)
+            || self.checkpoints.is_sealing(id)
+            || self.block_store.blocks.contains_key(&id);
+        if self.block_store.is_sound(id) {
+            Lack::Cannot
+        } else if is_storing {
+            if self.shortage.is_refused() { Lack::Cannot } else { Lack::Busy }
+        } else if self.block_store.is_stored(id) {
+            Lack::Cannot
+        } else if self.holders.is_none()
+            || self.repair.wants(id)
+            || self.checkpoints.wants(&self.block_store, id)
+        {
+            Lack::Fetching
+        } else if is_past && !self.commit_state.keeps(id) {
+            Lack::Expired
+        } else {
+            Lack::Missing
+        }
+    }
+
+    fn refuse(&mut self, mail: &mut Mail, Load { id, first, purpose }: Load) {
+        let lack = self.lack(id);
+        match purpose {
+            Purpose::Fetch(to, nonce, _) => {
+                _ = mail.send(to, Topic::Results, &Message::NotFetched(nonce, lack))
+            }
+            Purpose::Restore(to) => self.loaded_to_restore(mail, (to, id, first), Err(lack)),
+            Purpose::Build => self.built(mail, id, None),
+            Purpose::Nothing => {}
+        }
     }
 
     pub(super) fn load(&mut self, load: Load) {
@@ -146,45 +186,59 @@ impl Results {
     pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, batch: Result<Batch, String>) {
         let Some(load @ Load { purpose, .. }) = self.loads.take_asked(id) else { return };
         self.loads.is_short = false;
-        let Batch { records, total } = batch.unwrap_or_else(|error| {
-            self.unusable(mail, id, &error);
-            Batch::default()
-        });
-        if total == 0 && matches!(purpose, Purpose::Fetch(..)) && self.will_store(id) {
-            return self.loads.wait(mail.now, load);
-        }
+        let Batch { records, total, stamp } = match batch {
+            Ok(batch) => batch,
+            // That ends the build too.
+            Err(error) if purpose == Purpose::Build => return self.unusable(mail, id, &error),
+            Err(error) => {
+                self.unusable(mail, id, &error);
+                return self.refuse(mail, load);
+            }
+        };
         match (purpose, &mut self.loads.building) {
-            (Purpose::Fetch(to, nonce), _) => {
-                self.outbox.extend(records.into_iter().map(|record| (to, Message::Record(nonce, record))));
-                self.outbox.push_back((to, Message::End(nonce, total)));
+            (Purpose::Fetch(to, nonce, is_awaited), _) => {
+                let records = records.into_iter().map(|record| Message::Record(nonce, record));
+                for message in records.chain([Message::End(nonce, total, stamp)]) {
+                    if is_awaited {
+                        let message = self.loads.under_way.count(encode(&(Topic::Results, message)));
+                        mail.channels.reply(mail.now, to, message);
+                    } else {
+                        self.outbox.push_back((to, message));
+                    }
+                }
             }
             (Purpose::Build, Some((_, assembly))) => {
+                if !assembly.accepts(stamp) {
+                    return self.built(mail, id, None);
+                }
                 records.into_iter().for_each(|record| assembly.push(record));
                 assembly.end_batch(total);
             }
             (Purpose::Restore(to), _) => {
-                let reply = |first: &Bytes| {
-                    if load.first >= AND_FOLLOWING { encode(&records).into() } else { first.clone() }
+                let reply = match load.first >= AND_FOLLOWING {
+                    true => Ok(encode(&(stamp, records)).into()),
+                    false => records.into_iter().next().ok_or(Lack::Cannot),
                 };
-                self.loaded_to_restore(mail, (to, id, load.first), records.first().map(reply))
+                self.loaded_to_restore(mail, (to, id, load.first), reply)
             }
             (Purpose::Build | Purpose::Nothing, _) => {}
         }
     }
 
-    pub fn load_later(&mut self, now: Time, id: BlockId, error: &str) {
+    /// The disk has failed a load with an error that may pass.
+    pub fn not_loaded(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
         if let Some(load) = self.loads.take_asked(id).filter(|load| load.purpose != Purpose::Nothing) {
-            self.loads.put_off(now, load, error);
+            self.loads.warn(id, error);
+            self.refuse(mail, load);
         }
     }
 
-    pub(super) fn reload(&mut self, mail: &mut Mail) {
-        while let Some((_, load)) = self.loads.later.pop_front_if(|(at, _)| *at <= mail.now) {
-            match load.purpose {
-                Purpose::Fetch(to, nonce) => self.serve(mail, to, Message::Fetch(nonce, load.id, load.first)),
-                Purpose::Restore(to) => self.loaded_to_restore(mail, (to, load.id, load.first), None),
-                Purpose::Build | Purpose::Nothing => self.loads.queue.push_back(load.id),
-            }
+    /// A reader may have only a few questions open with one holder. Those that a hung disk keeps must not use them up.
+    pub(super) fn put_off_old_reads(&mut self, mail: &mut Mail) {
+        let now = mail.now;
+        for reads in self.loads.wanted.values_mut() {
+            let old = reads.partition_point(|(.., until)| *until <= now);
+            reads.drain(..old).for_each(|(from, read, _)| put_off(mail, from, &read));
         }
     }
 
@@ -197,7 +251,7 @@ impl Results {
         }
         let Some((id, _)) = self.loads.building else { return };
         // A guess from before the first epoch can be the checkpoint's block, which would pass for a damaged scatter's.
-        if !self.block_store.sealed.contains(&id) || self.is_of_last_checkpoint(id) {
+        if !self.block_store.is_sound(id) || self.is_of_last_checkpoint(id) {
             return self.built(mail, id, None);
         }
         let Some((_, assembly)) = &mut self.loads.building else { return };
@@ -212,44 +266,53 @@ impl Results {
                 if id.owner == mail.me && self.holders.is_some() {
                     self.repair.note_no_memory(mail.now);
                 }
-                let load = Load { id, first: 0, purpose: Purpose::Build };
-                self.loads.put_off(mail.now, load, "there is no memory for it");
+                self.loads.warn(id, "there is no memory for it");
+                self.built(mail, id, None);
             }
             Err(error) => self.unusable(mail, id, &error.to_string()),
         }
     }
 
-    /// A build has ended. Without a block, that has expired or been set aside.
+    /// A build has ended. Without a block, that has expired, been set aside, or failed to load.
     fn built(&mut self, mail: &mut Mail, id: BlockId, block: Option<Block>) {
         self.loads.stop_building();
-        // Such a block is judged once an epoch has begun. Its readers ask again, and must not have it loaded at once.
-        let is_put_off = block.is_none() && self.holders.is_none();
+        // Its readers ask again, and must not have it loaded at once.
+        let is_put_off = block.is_none() && self.block_store.is_stored(id);
         match block {
             Some(block) if id.owner != mail.me => self.block_store.cached = Some((id, Arc::new(block))),
             Some(block) if self.block_store.block(id).is_none() => self.block_store.hold(id, block),
             Some(_) | None => {}
         }
-        for (from, read) in self.loads.wanted.remove(&id).unwrap_or_default() {
-            match read {
-                Message::Read { nonce, .. } if is_put_off => {
-                    mail.send(from, Topic::Results, &Message::Refusal(nonce, Refusal::NotYet));
-                }
-                read => self.serve(mail, from, read),
-            }
+        for (from, read, _) in self.loads.wanted.remove(&id).unwrap_or_default() {
+            if is_put_off { put_off(mail, from, &read) } else { self.serve_read(mail, from, read) }
         }
-        if let Some(holders) = &self.holders {
-            self.repair.loaded(mail.me, holders, &self.block_store, id);
-        }
+        self.repair.loaded(mail.now, &self.block_store, id);
         self.mend(mail);
     }
 
-    /// The store has found a block's file deleted or cut short. An epoch that has yet to begin fetches it anyway.
+    /// The store has found a block's file deleted or damaged. An epoch that has yet to begin fetches it anyway.
     pub fn gone(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
         if self.holders.is_some() {
             self.unusable(mail, id, error);
         } else if self.block_store.sealed.contains(&id) {
             self.block_store.set_aside(id);
         }
+    }
+
+    /// The disk gives an error for a block's file, or without one has read it whole again.
+    pub fn set_unreadable(&mut self, mail: &mut Mail, id: BlockId, error: Option<&str>) {
+        match error.filter(|_| self.block_store.is_stored(id)) {
+            Some(error) if self.block_store.unreadable.insert(id) => {
+                tracing::warn!(
+                    "the stored block of rank {} of round {} cannot be read: {error}",
+                    id.owner,
+                    id.round
+                )
+            }
+            Some(_) => {}
+            None => _ = self.block_store.unreadable.remove(&id),
+        }
+        self.mend(mail);
     }
 
     /// Sets a stored block aside, and has it fetched again. One that has expired meanwhile is gone already.
@@ -263,18 +326,14 @@ impl Results {
                 id.round
             );
             self.block_store.set_aside(id);
-            // A checkpoint's own repair sees what the disk lacks.
-            let is_of_checkpoint = self.block_store.open_checkpoint == Some((id.round, id.epoch))
-                || self.is_of_last_checkpoint(id);
             if !self.holders.as_ref().is_some_and(|holders| holders.must_hold(mail.me, id.owner)) {
                 // It was a stray copy, which its owner may have come for as the last.
                 self.block_store.keep_damaged();
-            } else if !is_of_checkpoint {
-                self.repair.retry(mail.now, id);
             }
         }
         if is_building {
             self.built(mail, id, None);
         }
+        self.mend(mail);
     }
 }

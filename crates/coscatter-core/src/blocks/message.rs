@@ -19,11 +19,17 @@ pub(super) enum Message {
     Values(Nonce, Words),
     /// Says nothing, but must be acknowledged.
     Nudge,
-    /// Asks for a batch of a stored block's records, from the one with this number on. They come back, then `End`.
+    /// Asks for a batch of a stored block's records, from the one with this number on. They come back and then `End`, or else `NotFetched`.
     Fetch(Nonce, BlockId, u64),
+    /// The same for a block that a caller waits for. Like values, its records pass a round's bulk.
+    FetchNow(Nonce, BlockId, u64),
     Record(Nonce, Bytes),
-    /// Says how many records the whole block has: none, if the holder lacks it.
-    End(Nonce, u64),
+    /// Says how many records the whole block has, and the stamp of the writing that they are from.
+    End(Nonce, u64, u64),
+    NotFetched(Nonce, Lack),
+    /// Asks whether a rank has a sound copy of a block, as a holder in this epoch.
+    Check(EpochId, BlockId),
+    Checked(EpochId, BlockId, bool),
     Refusal(Nonce, Refusal),
     /// Asks a rank of the same host whether this one is dead. Only `Died` comes back.
     Inquiry(Rank),
@@ -41,11 +47,13 @@ pub(super) enum Message {
     NotRestored(BlockId, u64, Lack),
 }
 
-/// Why a rank can't give a record of a checkpoint.
+/// Why a rank can't give a stored block's records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lack {
-    /// It has the block, and can't read it just now.
+    /// Its queue is full, or the block is on its way to its disk.
     Busy,
+    /// It has the block, and has failed to read it.
+    Cannot,
     /// It lacks the block, and may yet get it from another holder.
     Fetching,
     Missing,

@@ -7,12 +7,14 @@ mod deaths;
 mod debts;
 mod durability_check;
 mod extra_replicas;
+mod fetch;
 mod holders;
 mod loads;
 mod message;
 mod reader;
 mod repair;
 mod replies;
+mod rereading;
 mod rewrite;
 mod shortage;
 #[cfg(test)]
@@ -40,10 +42,11 @@ use deaths::Deaths;
 use durability_check::DurabilityCheck;
 use extra_replicas::ExtraReplicas;
 use loads::{Load, Loads, Purpose};
-use message::{Message, Nonce, Refusal, Words};
+use message::{Lack, Message, Nonce, Refusal, Words};
 use reader::Reader;
 use repair::Repair;
 use replies::Replies;
+use rereading::Rereading;
 use shortage::Shortage;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -64,6 +67,9 @@ pub(crate) struct Results {
     shortage: Shortage,
     extra_replicas: ExtraReplicas,
     durability_check: DurabilityCheck,
+    rereading: Rereading,
+    /// This rank has caught up only once its files have been read since then.
+    sound_since: Time,
     loads: Loads,
     recycler: Recycler,
     /// Records for ranks that are catching up, waiting for room on the links.
@@ -89,6 +95,8 @@ impl Results {
             shortage: Shortage::default(),
             extra_replicas: ExtraReplicas::default(),
             durability_check: DurabilityCheck::default(),
+            rereading: Rereading::default(),
+            sound_since: Time::ZERO,
             loads,
             recycler,
             outbox: VecDeque::new(),
@@ -98,9 +106,14 @@ impl Results {
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, commit_state: Arc<CommitState>) {
         self.block_store.prune(&commit_state, true);
+        // A recovery must leave two sound copies. For this process's first, its store was read as it opened.
+        if self.holders.is_some() {
+            self.sound_since = mail.now;
+            self.reread(mail.now);
+        }
         self.note_surplus(&commit_state);
         self.repair.restart(mail.me, &holders, &commit_state, &mut self.block_store);
-        self.extra_replicas = ExtraReplicas::default();
+        self.extra_replicas.restart(mail.now, std::mem::take(&mut self.block_store.annexed));
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.commit_state) = (Some(holders), commit_state);
         self.restart_checkpoints(mail);
@@ -118,11 +131,11 @@ impl Results {
                 Some(Outcome::Failed(Fault::Disk { .. }))
             )
         {
-            self.block_store.release_withheld(self.has_lost_any());
+            self.give_room();
         }
         self.block_store.prune(&commit_state, false);
         self.note_surplus(&commit_state);
-        self.repair.decided(&commit_state);
+        self.repair.reconcile(&commit_state, &mut self.block_store);
         self.commit_state = commit_state;
         self.note_checkpoint();
     }
@@ -138,22 +151,27 @@ impl Results {
         self.block_store.surplus.iter().for_each(|id| _ = self.block_store.blocks.remove(id));
     }
 
-    /// Loads those of this rank's blocks that are surplus, and gives up on the lost. True if there is more to do at once.
-    pub fn load_own(&mut self, wanted: impl Iterator<Item = BlockId>) -> bool {
+    /// Gets those of this rank's blocks that callers wait for, and gives up on the lost. True if there is more to do at once.
+    pub fn load_own(&mut self, mail: &mut Mail, mut wanted: BTreeSet<BlockId>) -> bool {
+        wanted.retain(|id| self.block_store.is_unloaded(id.round));
         let mut has_lost = false;
-        for id in wanted {
-            if self.repair.is_lost(id) {
-                has_lost |= self.block_store.surplus.remove(&id);
-            } else if self.block_store.is_unloaded(id.round) && self.block_store.sealed.contains(&id) {
-                self.loads.want(id);
-            }
+        for id in wanted.extract_if(.., |id| self.repair.lost().contains(id)) {
+            has_lost |= self.block_store.surplus.remove(&id);
+        }
+        if self.repair.open(&mut self.block_store, wanted) {
+            self.mend(mail);
         }
         has_lost || self.loads.can_begin()
     }
 
+    /// Whether no disk has given such a block in a whole timeout of tries.
+    pub fn is_unavailable(&self, now: Time, id: BlockId) -> bool {
+        self.block_store.is_unloaded(id.round) && self.repair.has_failed_for(id, now, self.settings.timeout)
+    }
+
     /// The kept blocks that this rank should hold, and that no rank has.
     pub fn lost_blocks(&self) -> &BTreeSet<BlockId> {
-        self.repair.lost_blocks()
+        self.repair.lost()
     }
 
     /// Whether any rank has such a block, once all have caught up.
@@ -161,22 +179,33 @@ impl Results {
         self.durability_check.has_loss(self.holders.as_ref()?)
     }
 
-    /// Whether a block is on this rank's disk, or is known to be on none, so that no wait would bring it back.
+    /// Whether a block is sound on this rank's disk, or is known to be on none, so that no wait would bring it back.
     pub fn is_settled(&self, id: BlockId) -> bool {
-        self.block_store.sealed.contains(&id) || self.repair.is_lost(id) || self.checkpoints.has_lost(id)
+        self.block_store.is_sound(id) || self.repair.lost().contains(&id) || self.checkpoints.has_lost(id)
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.holders.is_some() && self.repair.is_done() && self.checkpoints.wanted(&self.block_store) == 0
+        self.lacks_nothing() && !self.is_checking_files()
+    }
+
+    /// Whether the disk has yet to read the files again for this epoch.
+    pub fn is_checking_files(&self) -> bool {
+        !self.has_reread_since(self.sound_since)
+    }
+
+    pub fn lacks_nothing(&self) -> bool {
+        self.holders.is_some()
+            && self.repair.is_done(&self.block_store)
+            && self.checkpoints.is_done(&self.block_store)
     }
 
     /// How many blocks are on their way to this rank's disk.
     fn wanted(&self) -> usize {
-        self.repair.wanted() + self.checkpoints.wanted(&self.block_store)
+        self.repair.wanted(&self.block_store) + self.checkpoints.wanted(&self.block_store)
     }
 
     fn lost(&self) -> usize {
-        self.repair.lost() + self.checkpoints.lost()
+        self.repair.lost().len() + self.checkpoints.lost()
     }
 
     fn has_lost_any(&self) -> bool {
@@ -200,7 +229,7 @@ impl Results {
 
     /// Whether a block that this rank lacks waits for another try.
     pub fn has_put_off_a_repair(&self) -> bool {
-        self.repair.wake_at().is_some()
+        self.repair.is_put_off(&self.block_store)
     }
 
     /// Whether the disk has refused a fetched block since [`take_refusal`](Results::take_refusal).
@@ -222,6 +251,9 @@ impl Results {
             self.durability_check.report(mail, holders, has_lost_any);
         }
         let has_loss = self.durability_check.has_loss(holders);
+        if has_loss == Some(false) {
+            self.drop_annexed(|_| true);
+        }
         if has_lost_any || has_loss == Some(true) {
             self.block_store.keep_damaged();
             self.block_store.release_withheld(true);
@@ -233,7 +265,8 @@ impl Results {
 
     fn mend(&mut self, mail: &mut Mail) {
         let Some(holders) = &self.holders else { return };
-        if let Some(id) = self.repair.advance(mail, holders, &mut self.block_store, &self.recycler) {
+        self.repair.reconcile(&self.commit_state, &mut self.block_store);
+        for id in self.repair.advance(mail, holders, &mut self.block_store, &self.recycler) {
             self.loads.want(id);
         }
     }
@@ -268,19 +301,30 @@ impl Results {
 
     pub fn handle(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
         match (decode(bytes)?, &self.holders) {
-            (question @ (Message::Read { .. } | Message::Fetch(..)), _) => self.serve(mail, from, question),
+            (read @ Message::Read { .. }, _) => self.serve_read(mail, from, read),
+            (Message::Fetch(nonce, id, first), _) => {
+                self.load_in_turn(mail, Load { id, first, purpose: Purpose::Fetch(from, nonce, false) })
+            }
+            (Message::FetchNow(nonce, id, first), _) => {
+                self.load_in_turn(mail, Load { id, first, purpose: Purpose::Fetch(from, nonce, true) })
+            }
             (Message::Values(nonce, values), Some(holders)) => {
                 self.reader.values(mail, holders, from, nonce, &values)
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
             (Message::Record(nonce, record), _) => {
-                self.repair.record(from, nonce, record);
+                self.repair.fetch(from, nonce).into_iter().for_each(|fetch| fetch.record(record.clone()));
                 self.shortage.note_record();
             }
-            (Message::End(nonce, total), _) => {
-                self.repair.end_batch(from, nonce, total);
-                self.hear_about_extra_replica(mail.me, from, nonce, total);
+            (Message::End(nonce, total, stamp), _) => {
+                self.repair.fetch(from, nonce).into_iter().for_each(|fetch| fetch.end_batch(total, stamp))
             }
+            (Message::NotFetched(nonce, lack), _) => {
+                let fetch = self.repair.fetch(from, nonce);
+                fetch.into_iter().for_each(|fetch| fetch.refused(mail.now, lack, self.settings.timeout))
+            }
+            (Message::Check(epoch, id), _) => self.answer_check(mail, from, epoch, id),
+            (Message::Checked(epoch, id, is_held), _) => self.hear_check(from, epoch, id, is_held),
             (Message::Restore(id, number), _) => self.serve_restore(mail, (from, id, number)),
             (Message::Restored(id, number, record), _) => self.restored(mail, from, (id, number), record),
             (Message::NotRestored(id, number, lack), _) => self.not_restored(mail, from, (id, number), lack),
@@ -289,7 +333,7 @@ impl Results {
             (Message::FirstIndex(id, first), _) => {
                 self.block_store.index(BlockId { owner: from, ..id }, first)
             }
-            (Message::NoRoom, _) => self.block_store.release_withheld(self.has_lost_any()),
+            (Message::NoRoom, _) => self.give_room(),
             (Message::CaughtUp(count), _) => self.durability_check.hear_subtree(from, count),
             (Message::AllCaughtUp(total), Some(holders)) => {
                 self.durability_check.hear_total(mail, holders, total)
@@ -299,49 +343,26 @@ impl Results {
         Ok(())
     }
 
-    /// Answers a read or a fetch, or has it wait for the disk.
-    ///
-    /// Whoever names a block has heard that its round committed, even if this rank has not yet.
-    fn serve(&mut self, mail: &mut Mail, from: Rank, question: Message) {
-        let reply = match question {
-            Message::Fetch(nonce, id, first) if self.block_store.sealed.contains(&id) => {
-                return self.load_in_turn(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
-            }
-            Message::Fetch(nonce, id, first) if self.will_store(id) => {
-                self.repair.hurry(id);
-                return self.loads.wait(mail.now, Load { id, first, purpose: Purpose::Fetch(from, nonce) });
-            }
-            Message::Fetch(nonce, ..) => Message::End(nonce, 0),
-            // Before its first epoch a rank knows neither what has expired nor what it will fetch.
-            Message::Read { nonce, block, .. }
-                if self.holders.is_none() && !self.block_store.sealed.contains(&block) =>
-            {
+    /// Answers a read, or has it wait for the disk.
+    fn serve_read(&mut self, mail: &mut Mail, from: Rank, read: Message) {
+        let Message::Read { nonce, block: id, components, ref places } = read else { return };
+        let newest =
+            self.block_store.blocks.values().next_back().filter(|_| self.settings.has(Bug::UncommittedRead));
+        let count = places.len().saturating_mul(components as usize);
+        let reply = match newest.or(self.block_store.block(id)) {
+            Some(_) if from != mail.me && !self.replies.has_room_for(count) => {
                 Message::Refusal(nonce, Refusal::NotYet)
             }
-            Message::Read { nonce, block: id, components, ref places } => {
-                let newest = self
-                    .block_store
-                    .blocks
-                    .values()
-                    .next_back()
-                    .filter(|_| self.settings.has(Bug::UncommittedRead));
-                let count = places.len().saturating_mul(components as usize);
-                match newest.or(self.block_store.block(id)) {
-                    Some(_) if from != mail.me && !self.replies.has_room_for(count) => {
-                        Message::Refusal(nonce, Refusal::NotYet)
-                    }
-                    Some(block) => values(block, nonce, components, places),
-                    None if self.block_store.sealed.contains(&id) && !self.is_of_last_checkpoint(id) => {
-                        return self.loads.want(id).push((from, question));
-                    }
-                    None if self.commit_state.has_expired(id.round) && !self.commit_state.keeps(id) => {
-                        Message::Refusal(nonce, Refusal::Expired)
-                    }
-                    None if self.repair.wants(id) => Message::Refusal(nonce, Refusal::NotYet),
-                    None => Message::Refusal(nonce, Refusal::Missing),
-                }
+            Some(block) => values(block, nonce, components, places),
+            None if self.is_of_last_checkpoint(id) => Message::Refusal(nonce, Refusal::Missing),
+            None if self.block_store.is_sound(id) => {
+                return self.loads.want(id).push((from, read, mail.now + self.settings.timeout));
             }
-            _ => return,
+            None => match self.lack(id) {
+                Lack::Busy | Lack::Cannot | Lack::Fetching => Message::Refusal(nonce, Refusal::NotYet),
+                Lack::Missing => Message::Refusal(nonce, Refusal::Missing),
+                Lack::Expired => Message::Refusal(nonce, Refusal::Expired),
+            },
         };
         // Values are data, and must not hold up votes or signs of life.
         if matches!(reply, Message::Values(..)) && from != mail.me {
@@ -351,14 +372,12 @@ impl Results {
         }
     }
 
-    /// Whether this rank's own block is in its memory, and on its way to its disk. Nobody must take it for lost.
-    fn will_store(&self, id: BlockId) -> bool {
-        self.block_store.blocks.contains_key(&id) && self.repair.wants(id)
-    }
-
-    /// Stores the blocks that are only in memory and due `by` then, without waiting for the end of a round.
-    pub fn hurry(&mut self, by: Time) {
-        self.repair.hurry_all(by, &self.block_store);
+    /// The job is closed, so all ranks had caught up. Blocks that are only in memory get one more try.
+    pub fn leave(&mut self, mail: &mut Mail) {
+        let has_loss = self.has_lost_any() || self.has_loss() == Some(true);
+        self.drop_annexed(|_| !has_loss);
+        self.repair.rouse(|id| self.block_store.blocks.contains_key(&id));
+        self.mend(mail);
     }
 
     pub fn is_storing_again(&self) -> bool {
@@ -366,12 +385,12 @@ impl Results {
     }
 
     /// Goes on storing the blocks that are in memory and not on the disk. `memory` is for their labels. True if there is more to do at once.
-    pub fn store_again(&mut self, memory: impl FnOnce() -> Bytes) -> bool {
-        self.repair.rewrite(&mut self.block_store, &self.commit_state, memory)
+    pub fn store_again(&mut self, now: Time, memory: impl FnOnce() -> Bytes) -> bool {
+        self.repair.rewrite(now, &mut self.block_store, &self.commit_state, memory)
     }
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
-        let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
+        let was_fetched = self.repair.end_sealing(mail.now, id, result.is_ok());
         if result.is_err() {
             self.make_room(mail, id, was_fetched);
         }
@@ -379,10 +398,8 @@ impl Results {
             Ok(()) => self.block_store.mark_sealed(id),
             // The store need not finish a block that has been removed since.
             Err(_) if !self.block_store.written.contains(&id) => {}
-            Err(error) if was_fetched => {
-                self.shortage.refused(error);
-                self.repair.retry(mail.now, id);
-            }
+            Err(_) if was_fetched && self.settings.has(Bug::FailedRepair) => self.repair.give_up(id),
+            Err(error) if was_fetched => self.shortage.refused(error),
             // The checkpoint's repair hears of it below.
             Err(_) if self.is_of_last_checkpoint(id) => {}
             Err(error) => {
@@ -403,31 +420,28 @@ impl Results {
     /// The disk has refused a block.
     fn make_room(&mut self, mail: &mut Mail, id: BlockId, was_fetched: bool) {
         if self.block_store.written.contains(&id) {
-            // Without their room this rank may never catch up, and so never hear whether a block is lost.
-            self.block_store.release_withheld(self.has_lost_any());
+            self.give_room();
             if was_fetched || self.is_of_last_checkpoint(id) {
                 self.ask_for_room(mail);
             }
-            self.ask_about_extra_replicas(mail);
         }
     }
 
     /// Runs what is due, and a quantum of decoding and of freeing. True if there is more to do at once.
     pub fn work(&mut self, mail: &mut Mail, is_in_round: bool) -> bool {
         self.reader.tick(mail);
-        if self.holders.as_ref().is_some_and(|it| self.repair.tick(mail, it, &self.block_store, is_in_round))
-        {
+        let has_changed = std::mem::replace(&mut self.repair.is_in_round, is_in_round) != is_in_round;
+        if self.repair.tick(mail.now, &self.block_store) || (has_changed && self.wanted() > 0) {
             self.mend(mail);
         }
-        self.shortage.watch(mail.now, self.wanted(), self.lost());
-        self.reload(mail);
+        debug_assert!(self.repair.wants_all_that_is_lacking(&self.commit_state, &self.block_store));
+        let failing = self.repair.failing_holder().or(self.checkpoints.failing_holder());
+        self.shortage.watch(mail.now, self.wanted(), self.lost(), failing);
+        self.put_off_old_reads(mail);
+        self.poll_holders(mail);
         let mut quantum = Quantum::new();
         self.build(mail, &mut quantum);
-        if self
-            .holders
-            .as_ref()
-            .is_some_and(|it| self.repair.work(mail, it, &mut self.block_store, &mut quantum))
-        {
+        if self.repair.work(mail, &mut self.block_store, &mut quantum) {
             self.mend(mail);
         }
         while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.room_bytes() > 0) {
@@ -442,7 +456,7 @@ impl Results {
         [
             self.reader.wake_at,
             self.repair.wake_at(),
-            self.repair.look_at,
+            self.extra_replicas.wake_at,
             self.loads.wake_at(),
             self.checkpoints.wake_at(),
         ]

@@ -1,9 +1,13 @@
 //! Encodes a block from its owner's memory, a quantum at a time, when it has gone from the disk.
 
 use super::assembly::QUANTUM_VALUES;
+use super::block_store::{BlockStore, Label};
+use super::replies::Replies;
 use bytes::Bytes;
 use coscatter_base::codec::encode;
+use coscatter_base::{BlockId, Spec};
 use coscatter_data::combine::{Block, Piece, Run};
+use std::sync::Arc;
 
 /// How many values are looked at in one go, and the most that a record takes. A record must fit a message.
 const WINDOW_VALUES: u64 = 1 << 16;
@@ -11,8 +15,35 @@ const RECORD_VALUES: usize = 1 << 11;
 /// A window counts as at least so many values.
 const LEAST_VALUES: u64 = 1 << 8;
 
+pub(super) struct Rewrite {
+    pub id: BlockId,
+    /// A checkpoint may come to pin it meanwhile, and then nothing else holds it in memory.
+    block: Arc<Block>,
+    /// The first value that has yet to be encoded.
+    from: u64,
+    /// The records that are not on the disk yet.
+    pub unwritten: Replies,
+}
+
+impl Rewrite {
+    /// `memory` is for the label.
+    pub fn begin(block_store: &mut BlockStore, id: BlockId, spec: Spec, memory: Bytes) -> Option<Rewrite> {
+        let block = block_store.blocks.get(&id)?.clone();
+        block_store.discard(id);
+        block_store
+            .begin(id, &Label { spec, values: block.shape().1, subarray: block.subarray.clone(), memory });
+        Some(Rewrite { id, block, from: 0, unwritten: Replies::default() })
+    }
+
+    /// Gives the disk a quantum of records. True after the last.
+    pub fn work(&mut self, block_store: &mut BlockStore) -> bool {
+        let write = |record| block_store.append(self.id, self.unwritten.always_count(record));
+        encode_some(&self.block, self.from, write).map(|next| self.from = next).is_none()
+    }
+}
+
 /// Gives the records that follow the label, from the value `from` on. Says where to go on, unless that was all.
-pub(super) fn encode_some(block: &Block, mut from: u64, mut take: impl FnMut(Bytes)) -> Option<u64> {
+fn encode_some(block: &Block, mut from: u64, mut take: impl FnMut(Bytes)) -> Option<u64> {
     let ((ty, len), mut run, mut spent) = (block.shape(), Run::default(), 0);
     let mut give = |offset: u64, end: u64, run: &Run| {
         let mut bytes = Vec::new();
@@ -50,8 +81,7 @@ pub(super) fn encode_some(block: &Block, mut from: u64, mut take: impl FnMut(Byt
 mod tests {
     use super::*;
     use crate::blocks::assembly::{Assembly, Quantum};
-    use crate::blocks::block_store::Label;
-    use coscatter_base::{Layout, Op, Spec, Type};
+    use coscatter_base::{Layout, Op, Type};
     use coscatter_data::combine::Recycler;
 
     #[test]

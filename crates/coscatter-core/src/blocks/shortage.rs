@@ -1,6 +1,6 @@
 //! Tells the user while kept blocks have one copy too few, because this rank's disk lacks them.
 
-use coscatter_base::Time;
+use coscatter_base::{Rank, Time};
 use std::time::Duration;
 
 const REMINDER_GAP: Duration = Duration::from_secs(60);
@@ -9,6 +9,8 @@ const REMINDER_GAP: Duration = Duration::from_secs(60);
 enum Cause {
     Fetching,
     Disk,
+    /// This rank has the only copy, and cannot read it.
+    Unreadable(Rank),
     NoHolder,
 }
 
@@ -36,6 +38,10 @@ impl Shortage {
         std::mem::take(&mut self.has_progress)
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.error.is_some()
+    }
+
     pub fn has_refusal(&self) -> bool {
         self.is_news
     }
@@ -46,13 +52,14 @@ impl Shortage {
     }
 
     /// Warns when a shortage begins, when its cause changes, and now and then while it lasts.
-    pub fn watch(&mut self, now: Time, wanted: usize, lost: usize) {
+    pub fn watch(&mut self, now: Time, wanted: usize, lost: usize, failing: Option<Rank>) {
         let (cause, blocks) = match wanted {
             0 => {
                 (self.error, self.is_news) = (None, false);
                 (Cause::NoHolder, lost)
             }
-            _ => (if self.error.is_some() { Cause::Disk } else { Cause::Fetching }, wanted),
+            _ if self.error.is_some() => (Cause::Disk, wanted),
+            _ => (failing.map_or(Cause::Fetching, Cause::Unreadable), wanted),
         };
         if blocks == 0 {
             self.warned = None;
@@ -60,6 +67,9 @@ impl Shortage {
             self.warned = Some((cause, now));
             let why = match (cause, &self.error) {
                 (Cause::NoHolder, _) => "no other rank has them either".into(),
+                (Cause::Unreadable(rank), _) => {
+                    format!("waiting for the disk of rank {rank}, which cannot give one; its log says why")
+                }
                 (_, None) => "fetching them".into(),
                 (_, Some(error)) => {
                     format!("cannot store them: {error}; trying again, so free or mend the disk")

@@ -101,6 +101,7 @@ impl Alone {
             Action::Disk(DiskRequest::Seal(id)) => DiskReply::Sealed(id, Ok(())),
             Action::Disk(DiskRequest::Load(id, first)) => {
                 let batch = |all: &Vec<Bytes>| coscatter_base::Batch {
+                    stamp: 0,
                     records: all.iter().skip(first as usize).take(2).cloned().collect(),
                     total: all.len() as u64,
                 };

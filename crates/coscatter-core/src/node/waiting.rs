@@ -77,7 +77,10 @@ impl Node {
     /// A rank that can't catch up for its disk fails the round, as for any full disk, once somebody has called it.
     pub(super) fn refuse_for_disk(&mut self) {
         let is_called = || self.control.news(&self.mail, Heartbeat::default()).called;
-        if self.results.has_refusal() && self.current.is_some() && is_called() {
+        if self.results.has_refusal()
+            && self.current.as_ref().is_some_and(Current::is_uncalled)
+            && is_called()
+        {
             let (rank, error) = (self.settings.rank, self.results.take_refusal().map(Fault::brief));
             error.into_iter().for_each(|error| self.control.vote_no(Fault::Disk { rank, error }));
         }
@@ -126,8 +129,10 @@ pub(super) fn own_news(
     current: &Option<Current>,
     is_saving: bool,
 ) -> Heartbeat {
-    let is_storing = is_saving || current.as_ref().is_some_and(|round| round.stage() == "storing");
-    let catching_up = if results.has_caught_up() { Vec::new() } else { vec![settings.rank] };
+    let is_storing = is_saving
+        || results.is_checking_files()
+        || current.as_ref().is_some_and(|round| round.stage() == "storing");
+    let catching_up = if results.lacks_nothing() { Vec::new() } else { vec![settings.rank] };
     Heartbeat {
         catching_up,
         out_of_credit: current.as_ref().map_or(Vec::new(), Current::debtors),

@@ -74,7 +74,9 @@ impl Job {
             _ => {}
         }
         self.say(2, || format!("{} disk: {:.100}", self.name(pid), format!("{reply:?}")));
-        self.give(pid, Event::Disk(reply));
+        for reply in std::mem::take(&mut self.processes[pid].disk.findings).into_iter().chain([reply]) {
+            self.give(pid, Event::Disk(reply));
+        }
         self.start_disk(pid);
         Ok(())
     }

@@ -9,7 +9,8 @@ use crate::error::{Error, Result};
 use crate::store::{confirmed, layout_in};
 use bytes::Bytes;
 use coscatter_base::codec::decode;
-use coscatter_base::{BlockId, Cuboid, Layout, Rank, Record, Spec};
+use coscatter_base::{Cuboid, Layout, Rank, Record, Spec};
+use coscatter_core::node::Answer;
 use coscatter_core::{AND_FOLLOWING, Label};
 use coscatter_data::combine::{Block, BlockError, Piece, Recycler, Run};
 use std::collections::VecDeque;
@@ -19,6 +20,8 @@ use std::sync::PoisonError;
 const WINDOW: usize = 32;
 /// The values that go into the new block at a time.
 const RANGE_VALUES: u64 = 1 << 16;
+/// How often a block is begun again because its holders take turns at failing.
+const MOST_TRIES: usize = 16;
 
 /// A touched value: its place in the new block, and its word.
 type Value = (u64, u64);
@@ -100,37 +103,54 @@ impl World {
             let cell = layout.cell_at(&point[..layout.dimensions()]).filter(|cell| own.contains(cell))?;
             Some((cell - own.start) * components + at % components)
         };
-        let mut next = self.records_of(id)?;
-        let (mut whole, mut run) =
-            (Block::of(&record.spec, stored.values_of(id.owner), &Recycler::default()), Run::default());
-        while !whole.is_covered() {
-            let Piece { offset, width } =
-                Piece::decode(record.spec.ty, &next()?, &mut run).map_err(internal)?;
-            whole.skip(offset, width, &run).map_err(internal)?;
-            let bytes = (2 * size_of::<Value>() * (values.len() + run.slots.len())) as u64;
-            values
-                .try_reserve(run.slots.len())
-                .map_err(|_| Error::NoMemory { round: record.round, bytes })?;
-            let within = |nth: usize| run.places.get(nth).copied().unwrap_or(run.slots[nth].into());
-            let touched = run.words.iter().enumerate();
-            values.extend(touched.filter_map(|(nth, &word)| Some((place(offset + within(nth))?, word))));
-        }
-        let last = next()?;
-        (!last.is_empty()).then(|| decode(&last)).transpose().map_err(internal)
-    }
-
-    /// Gives the next record of a stored block at each call, from the one after its label.
-    fn records_of(&self, id: BlockId) -> Result<impl FnMut() -> Result<Bytes>> {
-        let (mut asked, mut batch, mut next) = (Asked::new(&self.engine.requests)?, VecDeque::new(), 1);
-        Ok(move || {
-            if batch.is_empty() {
-                asked.ask(id, next + AND_FOLLOWING, 0..0)?;
-                batch = decode(&asked.take()?.0).map_err(internal)?;
-                next += batch.len() as u64;
+        let before = values.len();
+        let mut asked = Asked::new(&self.engine.requests)?;
+        let batch = |first| {
+            asked.ask(id, first + AND_FOLLOWING, 0..0)?;
+            decode(&asked.take()?.0).map_err(internal)
+        };
+        let sifted = from_one_writing(batch, |next| {
+            values.truncate(before);
+            let (mut whole, mut run) =
+                (Block::of(&record.spec, stored.values_of(id.owner), &Recycler::default()), Run::default());
+            while !whole.is_covered() {
+                let Piece { offset, width } =
+                    Piece::decode(record.spec.ty, &next()?, &mut run).map_err(internal)?;
+                whole.skip(offset, width, &run).map_err(internal)?;
+                let bytes = (2 * size_of::<Value>() * (values.len() + run.slots.len())) as u64;
+                values
+                    .try_reserve(run.slots.len())
+                    .map_err(|_| Error::NoMemory { round: record.round, bytes })?;
+                let within = |nth: usize| run.places.get(nth).copied().unwrap_or(run.slots[nth].into());
+                let touched = run.words.iter().enumerate();
+                values.extend(touched.filter_map(|(nth, &word)| Some((place(offset + within(nth))?, word))));
             }
-            batch.pop_front().ok_or_else(|| Error::Internal("a holder has sent an empty batch".into()))
-        })
+            let last = next()?;
+            (!last.is_empty()).then(|| decode(&last)).transpose().map_err(internal)
+        });
+        sifted.unwrap_or_else(|| Err(self.engine.requests.error_for(id.round, Answer::Unavailable(id.owner))))
     }
+}
+
+/// Has `read` take a block's records, from the one after its label. It starts again if a `batch` has another stamp
+/// than the last, since two files of a block have their pieces in other cuts and orders. None if that goes on.
+fn from_one_writing<T>(
+    mut batch: impl FnMut(u64) -> Result<(u64, VecDeque<Bytes>)>,
+    mut read: impl FnMut(&mut dyn FnMut() -> Result<Bytes>) -> Result<T>,
+) -> Option<Result<T>> {
+    (0..MOST_TRIES).find_map(|_| {
+        let (mut records, mut next, mut first_stamp, mut is_mixed) = (VecDeque::new(), 1, None, false);
+        let result = read(&mut || {
+            if records.is_empty() {
+                let (stamp, more) = batch(next)?;
+                is_mixed = *first_stamp.get_or_insert(stamp) != stamp;
+                (next, records) = (next + more.len() as u64, more);
+            }
+            let record = records.pop_front().filter(|_| !is_mixed);
+            record.ok_or_else(|| Error::Internal("a stored block ends too soon".into()))
+        });
+        (!is_mixed).then_some(result)
+    })
 }
 
 /// A block of `len` values, of which the sorted `values` are touched.
@@ -148,4 +168,24 @@ fn block_of(spec: &Spec, len: u64, values: &[Value]) -> Result<Block, BlockError
 
 fn internal(error: impl std::error::Error) -> Error {
     Error::Internal(error.to_string())
+}
+
+#[test]
+fn a_block_whose_holder_changes_midway_is_read_from_one_of_its_files() {
+    let files = [&["a", "b", "c", "d"][..], &["cd", "ab"]];
+    for change in 0..4 {
+        let mut batches = 0..;
+        let batch = |first: u64| {
+            let file = usize::from(batches.next() >= Some(change));
+            Ok((file as u64, files[file].get(first as usize - 1).map(|&it| it.into()).into_iter().collect()))
+        };
+        let read = from_one_writing(batch, |next| {
+            let mut all = Vec::new();
+            while all.len() < 4 {
+                all.extend(next()?);
+            }
+            Ok(all)
+        });
+        assert_eq!(read.unwrap().unwrap(), b"cdab");
+    }
 }

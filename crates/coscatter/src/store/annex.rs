@@ -1,6 +1,6 @@
 //! Holds other ranks' stores beside this one, while a job starts on other ranks than it had.
 //!
-//! Each is locked, fenced and saved to like a rank's own. Invariant: a block is removed from one only if it is durable here.
+//! Each is locked, fenced and saved to like a rank's own. No block is removed from one while it is held.
 
 use super::folder::Place;
 use super::job::JobRecord;
@@ -58,11 +58,5 @@ impl Store {
         }
         self.prepare()?;
         self.state.save(&mut self.folder, state)
-    }
-
-    pub(super) fn clear_annexed(&mut self) {
-        for (_, mut other) in self.annexed.drain(..) {
-            other.files.remove_all(&other.folder);
-        }
     }
 }

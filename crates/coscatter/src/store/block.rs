@@ -47,6 +47,10 @@ impl Title {
         BlockId { round, epoch, owner: Rank(fields.get_u32_le()) }
     }
 
+    fn stamp(&self) -> u64 {
+        (&self.0[TITLE_BYTES - 8..]).get_u64_le()
+    }
+
     fn sync_mark(&self, index: &Index) -> SyncMark {
         self.header(index.records + 1, TRAILER, 0)
     }
@@ -234,7 +238,7 @@ pub(super) fn decode_batch(
     // The engine copies a record at a time into its message, and can't fail cleanly. So the batch must leave room for that.
     let longest = records.iter().map(Bytes::len).max().unwrap_or(0);
     black_box(&mut Vec::<u8>::new()).try_reserve_exact(2 * longest + (256 << 10))?;
-    Ok(Batch { records, total: total + u64::from(added.is_some()) })
+    Ok(Batch { records, total: total + u64::from(added.is_some()), stamp: title.stamp() })
 }
 
 fn cut_short(error: io::Error) -> io::Error {

@@ -30,6 +30,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod vacated;
 
 pub(crate) use annex::await_release;
 pub use export::Export;
@@ -43,13 +44,15 @@ pub(crate) use serving::Serving;
 use crate::error::{Error, Result};
 use bytes::Bytes;
 use coscatter_base::{BlockId, DiskReply, DiskRequest, Location, OtherStore, Rank, SHORT_BATCH_BYTES};
-use files::{Files, is_beyond_repair};
+use files::{Files, is_beyond_repair, is_shortage};
 use folder::{Folder, SUPERSEDED, Standing};
 use job::{Claim, End};
 use quarantine::Quarantine;
 use rustix::fs::OFlags;
 use state::StateFile;
 use std::io;
+use std::time::{Duration, Instant};
+use vacated::Vacated;
 
 const OVERTAKEN: &str =
     "another start of this rank still writes to it, or has since; end one of the two, and restart this rank";
@@ -76,6 +79,9 @@ pub(crate) struct Store {
     ousted_by: Option<&'static str>,
     /// Other ranks' stores that this one holds, by their folders.
     annexed: Vec<(Rank, Store)>,
+    vacated: Vec<Vacated>,
+    /// Requests to read all files again that have no answer yet.
+    rereads: usize,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -111,6 +117,8 @@ impl Store {
                 is_prepared: false,
                 ousted_by: None,
                 annexed: Vec::new(),
+                vacated: Vec::new(),
+                rereads: 0,
                 files,
                 state,
                 quarantine,
@@ -158,7 +166,7 @@ impl Store {
 
     /// Mends what has been done to the store from outside, reports the blocks that have gone, and keeps all
     /// files from looking old.
-    fn scrub(&mut self, reply: &mut impl FnMut(DiskReply)) {
+    fn scrub(&mut self, at_once: bool, reply: &mut impl FnMut(DiskReply)) {
         if self.is_prepared {
             // If these fail, the next scrub tries again.
             let _ = self.state.secure(&mut self.folder).and_then(|()| self.state.check_length());
@@ -174,9 +182,43 @@ impl Store {
             self.in_use.iter().for_each(|path| _ = self.folder.visit(path));
             self.quarantine.visit(&self.folder);
         }
-        for (id, error) in self.files.visit(&self.folder) {
-            reply(DiskReply::Gone(id, self.explain(&error)));
+        for (id, error) in self.files.visit(&self.folder, at_once) {
+            self.report(id, &error, reply);
         }
+    }
+
+    /// Goes on reading the files that are due, for about so long.
+    fn reread(&mut self, time: Duration, reply: &mut impl FnMut(DiskReply)) {
+        let began = Instant::now();
+        while self.files.can_reread() {
+            match self.files.reread_some(&self.folder) {
+                Some((id, Ok(()))) => reply(DiskReply::Readable(id)),
+                Some((id, Err(error))) => self.report(id, &error, reply),
+                None => {}
+            }
+            if began.elapsed() >= time {
+                break;
+            }
+        }
+        if self.rereads > 0 && self.files.are_reread() && self.ousted_by.is_none() {
+            (0..std::mem::take(&mut self.rereads)).for_each(|_| reply(DiskReply::Reread));
+        }
+    }
+
+    /// Says what an error shows about a block's file.
+    fn report(&mut self, id: BlockId, error: &io::Error, reply: &mut impl FnMut(DiskReply)) {
+        if !is_shortage(error) && !self.is_ousted() {
+            let finding = if is_beyond_repair(error) { DiskReply::Gone } else { DiskReply::Unreadable };
+            reply(finding(id, self.explain(error)));
+        }
+    }
+
+    /// Whether another process has the store. That one deletes the blocks that expire, which must not pass for lost here.
+    fn is_ousted(&mut self) -> bool {
+        if self.state.is_overtaken(&self.folder) {
+            self.ousted_by.get_or_insert(OVERTAKEN);
+        }
+        self.check_standing().is_err()
     }
 
     /// Fails for good once another process has the store.
@@ -218,6 +260,7 @@ impl Store {
                     | DiskRequest::LoadOne(..)
                     | DiskRequest::LoadFew(..)
                     | DiskRequest::CheckBlocks
+                    | DiskRequest::Reread
                     | DiskRequest::LookBeside
                     | DiskRequest::FindStores(..)
                     | DiskRequest::Annex(_)
@@ -232,7 +275,11 @@ impl Store {
                 return;
             }
             match request {
-                DiskRequest::CheckBlocks => self.scrub(reply),
+                DiskRequest::CheckBlocks => self.scrub(true, reply),
+                DiskRequest::Reread => {
+                    self.files.reread_all();
+                    self.rereads += 1;
+                }
                 DiskRequest::LookBeside => {
                     let mut stores = self.look_beside();
                     stores.iter_mut().for_each(|store| _ = beside::list_blocks(store));
@@ -247,17 +294,19 @@ impl Store {
                     let prepared = prepared.map_err(|error| self.explain(&error));
                     reply(DiskReply::Saved(prepared.and_then(|()| self.save_annexed(&states))));
                 }
-                DiskRequest::ClearAnnexed => self.clear_annexed(),
+                DiskRequest::ReleaseAnnexed => self.release_annexed(),
+                DiskRequest::DropAnnexed(blocks) => self.drop_annexed(&blocks),
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);
                     sealed.push(id);
                 }
                 DiskRequest::Remove(id) => self.files.remove(&self.folder, id),
+                DiskRequest::Discard(id) => self.files.discard(&self.folder, id),
                 DiskRequest::SetAside(id) => self.files.set_aside(&self.folder, &mut self.quarantine, id),
                 DiskRequest::Orphan(id) => self.files.orphan(&self.folder, &mut self.quarantine, id),
-                DiskRequest::DropDamaged => self.quarantine.delete(&self.folder),
-                DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
+                DiskRequest::DropDamaged => self.settle_damaged(Quarantine::delete),
+                DiskRequest::KeepDamaged => self.settle_damaged(Quarantine::keep),
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
                     let saved = prepared.and_then(|()| self.state.save(&mut self.folder, &state));
@@ -270,18 +319,23 @@ impl Store {
                     let flushed = self.files.flush(&self.folder, id);
                     reply(DiskReply::Flushed(id, flushed.map_err(|error| self.explain(&error))));
                 }
-                DiskRequest::Load(id, first) => reply(self.load(id, first, self.files.batch_bytes)),
-                DiskRequest::LoadOne(id, number) => reply(self.load(id, number, 1)),
-                DiskRequest::LoadFew(id, first) => reply(self.load(id, first, SHORT_BATCH_BYTES)),
+                DiskRequest::Load(id, first) => self.load(id, first, self.files.batch_bytes, reply),
+                DiskRequest::LoadOne(id, number) => self.load(id, number, 1, reply),
+                DiskRequest::LoadFew(id, first) => self.load(id, first, SHORT_BATCH_BYTES, reply),
             }
         }
         self.confirm(&mut sealed, reply);
     }
 
-    fn load(&self, id: BlockId, first: u64, batch_bytes: usize) -> DiskReply {
+    fn load(&mut self, id: BlockId, first: u64, batch_bytes: usize, reply: &mut impl FnMut(DiskReply)) {
         match self.files.load(&self.folder, id, first, batch_bytes) {
-            Err(error) if !is_beyond_repair(&error) => DiskReply::NotNow(id, self.explain(&error)),
-            batch => DiskReply::Loaded(id, batch.map_err(|error| self.explain(&error))),
+            Err(error) if is_shortage(&error) => reply(DiskReply::NotNow(id, self.explain(&error))),
+            Err(error) if self.is_ousted() || !is_beyond_repair(&error) => {
+                self.files.distrust(id);
+                self.report(id, &error, reply);
+                reply(DiskReply::NotNow(id, self.explain(&error)));
+            }
+            batch => reply(DiskReply::Loaded(id, batch.map_err(|error| self.explain(&error)))),
         }
     }
 

@@ -24,6 +24,8 @@ use std::time::{Duration, Instant};
 const LIGHT_BYTES: usize = 256 << 10;
 /// How often the files are looked at. That takes one `stat` for each.
 const SCRUB_GAP: Duration = Duration::from_secs(1);
+/// How long files are read again before the next requests have their turn.
+const REREAD_TIME: Duration = Duration::from_millis(1);
 
 enum Order {
     /// There is a backlog.
@@ -81,8 +83,9 @@ impl Store {
 impl Shared {
     fn run(&self, inbox: &Receiver<Order>) -> Result<()> {
         let (reserve, mut patrolled) = (Reserve::default(), Instant::now());
+        let mut gap = SCRUB_GAP;
         loop {
-            let order = match inbox.recv_timeout(SCRUB_GAP.saturating_sub(patrolled.elapsed())) {
+            let order = match inbox.recv_timeout(gap.saturating_sub(patrolled.elapsed())) {
                 Err(RecvTimeoutError::Timeout) => Order::Work,
                 order => order.unwrap_or(Order::Stop),
             };
@@ -98,7 +101,7 @@ impl Shared {
             store.carry_out(requests, reply);
             match order {
                 Order::Work if patrolled.elapsed() >= SCRUB_GAP => {
-                    store.scrub(reply);
+                    store.scrub(false, reply);
                     patrolled = Instant::now();
                 }
                 Order::Work => {}
@@ -115,6 +118,8 @@ impl Shared {
                     return Ok(());
                 }
             }
+            store.reread(REREAD_TIME, reply);
+            gap = if store.files.can_reread() { Duration::ZERO } else { SCRUB_GAP };
         }
     }
 

@@ -23,6 +23,7 @@ mod housekeeping;
 mod hung_disks;
 mod inputs;
 mod jobs;
+mod leftover_files;
 mod located;
 mod on_demand;
 mod ordinary_users;

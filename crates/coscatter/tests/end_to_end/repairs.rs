@@ -56,7 +56,7 @@ fn a_rank_that_restarts_on_a_full_disk_gets_its_copies_once_there_is_room_and_th
 fn a_copy_that_a_read_finds_damaged_is_made_again_without_a_restart_of_its_holder() {
     let mut job = Job::start(&[1, 1, 1], &[]);
     let round = job.commit(1);
-    // Its own block is in its memory, so only the copy of rank 1's is loaded, and found out.
+    // Its own block is in its memory, so only the copy of rank 1's is loaded. The store finds the other by itself.
     let damaged = damage(&job, 2, "block-");
     job.pause(1);
     job.order(&[0], Order::ReadAll(round));
@@ -64,7 +64,7 @@ fn a_copy_that_a_read_finds_damaged_is_made_again_without_a_restart_of_its_holde
     assert_eq!(count(&job, 2, &damaged), 2);
     job.resume(1);
     assert!(matches!(job.got(0), Got::Values(_)));
-    wait_until(|| count(&job, 2, &damaged) == 1);
+    wait_until(|| count(&job, 2, &damaged) == 0);
     lose_disks(&mut job, &[1]);
     job.restart(&[1]);
     job.check_kept(round, 1);

@@ -1,9 +1,11 @@
 //! Gets single records of a checkpoint from whichever holder has them, by hedged requests.
 //!
-//! A record never changes. So a reply names it and needs no nonce, and any reply serves all who wait for it.
+//! A checkpoint's record never changes. So a reply names it and needs no nonce, and any reply serves all who wait for it.
+//! Those of a scatter differ from file to file, and their reader starts again if the file changes. So its batches are
+//! asked of the holder that gave the last, and each change of holder doubles the wait before the next.
 
-use crate::blocks::Holders;
 use crate::blocks::message::{Lack, Message};
+use crate::blocks::{AND_FOLLOWING, Holders};
 use coscatter_base::{BlockId, Incarnation, Rank, Time, name_ranks};
 use coscatter_channel::{Health, Mail, Topic};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +16,8 @@ use std::time::Duration;
 const HEDGE: Duration = Duration::from_secs(1);
 /// How often the requests are looked at, and how soon a holder that was not ready is asked again.
 const GAP: Duration = Duration::from_millis(200);
+/// A holder that needs over a minute for a short batch has hung.
+const MOST_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Asker {
@@ -32,6 +36,8 @@ pub(super) enum Failure {
     Expired,
     Lost,
     Unavailable,
+    /// All who have it, such as this one, have failed to read it for a whole timeout.
+    Unreadable(Rank),
 }
 
 #[derive(Clone, Copy)]
@@ -44,16 +50,20 @@ enum State {
 struct Want {
     holders: Vec<(Rank, State)>,
     began: Time,
+    /// The holders whose last answers were all that they cannot read it: the times of the first and the last.
+    failures: BTreeMap<Rank, [Time; 2]>,
 }
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    /// How long a wait goes without a warning. A slow link or disk only delays, as it does a round.
-    patience: Duration,
+    /// A wait is warned of after three of these. A slow link or disk only delays, as it does a round.
+    timeout: Duration,
     warned_at: Time,
     wants: BTreeMap<Key, Want>,
     /// When each holder last gave a record.
     served_at: BTreeMap<Rank, Time>,
+    /// Who gave the last batch of each scatter's block, and how often that has changed.
+    pub sources: BTreeMap<BlockId, (Rank, u32)>,
     pub wake_at: Option<Time>,
     pub failed: VecDeque<(Key, Failure)>,
 }
@@ -74,16 +84,17 @@ fn may_answer(mail: &Mail, holder: Rank, due: Time) -> bool {
 }
 
 impl Fetcher {
-    pub fn new(patience: Duration) -> Fetcher {
-        Fetcher { patience, ..Fetcher::default() }
+    pub fn new(timeout: Duration) -> Fetcher {
+        Fetcher { timeout, ..Fetcher::default() }
     }
 
     pub fn want(&mut self, mail: &mut Mail, holders: &Holders, key @ (id, _, asker): Key) {
         let mut ranks = holders.of(id.owner);
         ranks.retain(|&rank| rank != mail.me || asker != Asker::Repair);
-        ranks.sort_by_key(|&rank| (rank != mail.me, is_in_doubt(mail, rank)));
+        let source = self.sources.get(&id).map(|(rank, _)| *rank);
+        ranks.sort_by_key(|&rank| (Some(rank) != source, rank != mail.me, is_in_doubt(mail, rank)));
         let holders = ranks.into_iter().map(|rank| (rank, State::Unasked)).collect();
-        self.wants.insert(key, Want { holders, began: mail.now });
+        self.wants.insert(key, Want { holders, began: mail.now, failures: BTreeMap::new() });
         self.pursue(mail, key);
     }
 
@@ -106,6 +117,11 @@ impl Fetcher {
             _ => true,
         };
         let (mut best, mut progress_at, mut is_coming) = (None, want.began, false);
+        let changes = self.sources.get(&id).map_or(0, |(_, changes)| *changes);
+        let is_unable = |holder: &Rank| {
+            want.failures.get(holder).is_some_and(|[first, last]| *last - *first >= self.timeout)
+        };
+        let (mut unable, mut are_all_unable) = (None, true);
         for (holder, state) in want.holders.iter_mut().filter(may_have) {
             let (health, ends) = (mail.channels.health(now, *holder), mail.channels.ends(*holder));
             let served_at = self.served_at.get(holder).copied().unwrap_or_default();
@@ -117,17 +133,23 @@ impl Fetcher {
             if is_due && !is_coming && mail.offer(*holder, Topic::Results, &Message::Restore(id, number)) {
                 *state = State::Asked(now, ends);
             }
-            let wait = if is_in_doubt(mail, *holder) { GAP } else { HEDGE };
+            let wait =
+                if is_in_doubt(mail, *holder) { GAP } else { HEDGE } * (1 << changes.min(MOST_DOUBLINGS));
             is_coming |=
                 matches!(*state, State::Asked(at, _) if may_answer(mail, *holder, at.max(served_at) + wait));
+            let health = if is_unable(holder) { Health::Silent } else { health };
+            (unable, are_all_unable) = (Some(*holder), are_all_unable && is_unable(holder));
             // One that is fetching the block has it no sooner than some other is in reach.
             let standing = (matches!(state, State::Refused(_, Lack::Fetching)), health);
             (best, progress_at) = (best.into_iter().chain([standing]).min(), progress_at.max(served_at));
         }
-        if now > progress_at.max(self.warned_at).saturating_add(self.patience) {
+        if now > progress_at.max(self.warned_at).saturating_add(self.timeout.saturating_mul(3)) {
             let ranks = name_ranks(&Vec::from_iter(want.holders.iter().map(|(holder, _)| *holder)));
             tracing::warn!("still waiting for rank {}'s part of the checkpoint, from {ranks}", id.owner);
             self.warned_at = now;
+        }
+        if let Some(holder) = unable.filter(|_| are_all_unable) {
+            return self.fail(key, Failure::Unreadable(holder));
         }
         match best {
             None => self.fail(key, Failure::Lost),
@@ -146,12 +168,23 @@ impl Fetcher {
     /// A record has come. Gives those who wanted it.
     pub fn received(&mut self, now: Time, from: Rank, id: BlockId, number: u64) -> Vec<Asker> {
         self.served_at.insert(from, now);
-        self.wants.extract_if(all_who_want(id, number), |_, _| true).map(|(key, _)| key.2).collect()
+        let askers = Vec::from_iter(
+            self.wants.extract_if(all_who_want(id, number), |_, _| true).map(|(key, _)| key.2),
+        );
+        if number >= AND_FOLLOWING && !askers.is_empty() {
+            let (source, changes) = self.sources.entry(id).or_insert((from, 0));
+            *changes += u32::from(std::mem::replace(source, from) != from);
+        }
+        askers
     }
 
     pub fn refused(&mut self, mail: &mut Mail, from: Rank, (id, number): (BlockId, u64), lack: Lack) {
         for key in Vec::from_iter(self.wants.range(all_who_want(id, number)).map(|(key, _)| *key)) {
             let Some(want) = self.wants.get_mut(&key) else { continue };
+            match lack {
+                Lack::Cannot => want.failures.entry(from).or_insert([mail.now; 2])[1] = mail.now,
+                _ => _ = want.failures.remove(&from),
+            }
             // It goes to the back, so that the others are asked at once.
             want.holders.retain(|(holder, _)| *holder != from);
             want.holders.push((from, State::Refused(mail.now, lack)));

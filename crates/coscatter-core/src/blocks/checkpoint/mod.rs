@@ -35,7 +35,7 @@ impl Checkpoints {
         let window = settings.job_config.restore_window();
         let window_bytes = window as usize * settings.job_config.checkpoint_record_bytes();
         Box::new(Checkpoints {
-            fetcher: Fetcher::new(settings.timeout.saturating_mul(3)),
+            fetcher: Fetcher::new(settings.timeout),
             server: Server::new(window, window_bytes),
             repair: Repair::new(window, window_bytes),
         })
@@ -52,6 +52,22 @@ impl Checkpoints {
     /// How many blocks this rank's disk lacks, and may yet get.
     pub fn wanted(&self, block_store: &BlockStore) -> usize {
         self.repair.wanted(block_store).count()
+    }
+
+    pub fn wants(&self, block_store: &BlockStore, id: BlockId) -> bool {
+        self.repair.wanted(block_store).any(|wanted| wanted == id)
+    }
+
+    pub fn is_sealing(&self, id: BlockId) -> bool {
+        self.repair.sealing == Some(id)
+    }
+
+    pub fn is_done(&self, block_store: &BlockStore) -> bool {
+        self.repair.is_done(block_store)
+    }
+
+    pub fn failing_holder(&self) -> Option<Rank> {
+        self.repair.failing_holder()
     }
 
     pub fn excuse(&mut self, now: Time, absence: Duration) {
@@ -89,6 +105,7 @@ impl Results {
 
     /// The commit state has changed.
     pub(super) fn note_checkpoint(&mut self) {
+        self.checkpoints.fetcher.sources.retain(|&id, _| self.commit_state.keeps(id));
         let checkpoint = self.commit_state.checkpoint().cloned();
         let (repair, mut means) = self.checkpoint_repair();
         repair.decided(&mut means, checkpoint.as_ref());
@@ -110,40 +127,28 @@ impl Results {
         self.reader.done.extend(id.map(|id| (ticket, Reading::Unavailable(id.owner))));
     }
 
-    /// Whoever names a block has heard that its round committed, even if this rank has not yet.
+    /// A file that gives errors is tried all the same, since they may be for other records.
     pub(super) fn serve_restore(&mut self, mail: &mut Mail, request @ (_, id, _): Request) {
-        if !(self.block_store.sealed.contains(&id) && self.checkpoints.server.admit(request)) {
-            self.refuse_restore(mail, request);
+        if !self.block_store.is_stored(id) {
+            refuse_restore(mail, request, self.lack(id));
+        } else if let Some(crowded_out) = self.checkpoints.server.admit(mail, request) {
+            refuse_restore(mail, crowded_out, Lack::Busy);
         }
     }
 
-    fn refuse_restore(&self, mail: &mut Mail, (from, id, number): Request) {
-        let repair = &self.checkpoints.repair;
-        let is_past = self.commit_state.has_expired(id.round)
-            || self.commit_state.checkpoint().is_some_and(|last| last.round > id.round);
-        let lack = if self.block_store.sealed.contains(&id) || repair.sealing == Some(id) {
-            Lack::Busy
-        } else if self.holders.is_none()
-            || self.repair.wants(id)
-            || repair.wanted(&self.block_store).any(|wanted| wanted == id)
-        {
-            Lack::Fetching
-        } else if is_past && !self.commit_state.keeps(id) {
-            Lack::Expired
-        } else {
-            Lack::Missing
-        };
-        mail.send(from, Topic::Results, &Message::NotRestored(id, number, lack));
-    }
-
-    /// The disk has answered for a request. Without a record, it could not read that.
-    pub(super) fn loaded_to_restore(&mut self, mail: &mut Mail, request: Request, record: Option<Bytes>) {
+    /// The disk has answered for a request.
+    pub(super) fn loaded_to_restore(
+        &mut self,
+        mail: &mut Mail,
+        request: Request,
+        record: Result<Bytes, Lack>,
+    ) {
         let (to, id, number) = request;
         self.checkpoints.server.done();
         match record {
-            None => self.refuse_restore(mail, request),
-            Some(record) if to == mail.me => self.restored(mail, to, (id, number), record),
-            Some(record) => {
+            Err(lack) => refuse_restore(mail, request, lack),
+            Ok(record) if to == mail.me => self.restored(mail, to, (id, number), record),
+            Ok(record) => {
                 let message = encode(&(Topic::Results, Message::Restored(id, number, record)));
                 self.checkpoints.server.send(mail, to, message.into());
             }
@@ -187,7 +192,7 @@ impl Results {
             let reading = match failure {
                 Failure::Expired => Reading::Expired(id.round),
                 Failure::Lost => Reading::Lost(id.owner),
-                Failure::Unavailable => Reading::Unavailable(id.owner),
+                Failure::Unavailable | Failure::Unreadable(_) => Reading::Unavailable(id.owner),
             };
             self.reader.done.push_back((ticket, reading));
         }
@@ -212,8 +217,12 @@ impl Results {
             if self.block_store.sealed.contains(&id) {
                 self.load(Load { id, first, purpose: Purpose::Restore(from) });
             } else {
-                self.loaded_to_restore(mail, request, None);
+                self.loaded_to_restore(mail, request, Err(self.lack(id)));
             }
         }
     }
+}
+
+fn refuse_restore(mail: &mut Mail, (to, id, number): Request, lack: Lack) {
+    mail.send(to, Topic::Results, &Message::NotRestored(id, number, lack));
 }

@@ -1,7 +1,7 @@
 //! Gets back the blocks of the last checkpoint that this rank should hold, one after another.
 //!
-//! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said in this epoch that it has none.
-//! While any is wanted, the rank has not caught up.
+//! Invariant: each such block is sound on this rank's disk, or is still wanted, or every other holder has said in this epoch that it has none.
+//! While any is wanted, the rank has not caught up, unless its own unreadable file is the best that there is.
 
 use super::fetcher::{Asker, Failure, Fetcher};
 use super::{CheckpointIndex, Draft};
@@ -24,6 +24,8 @@ pub(super) struct Repair {
     owners: Vec<Rank>,
     size: usize,
     pub lost: BTreeSet<BlockId>,
+    /// The blocks that no holder could give, though one has a file: when that was, and a holder whose disk fails.
+    unavailable: BTreeMap<BlockId, (Time, Option<Rank>)>,
     fetch: Option<Fetch>,
     /// This outlasts an epoch, or the disk's answer to an old seal would pass for that to a new one.
     pub sealing: Option<BlockId>,
@@ -87,6 +89,7 @@ impl Repair {
         self.owners = [me].into_iter().chain(holders.roster.topology().primaries(me)).collect();
         self.size = holders.roster.topology().size();
         self.lost.clear();
+        self.unavailable.clear();
         if self.fetch.as_ref().is_some_and(|fetch| !holders.must_hold(me, fetch.id.owner)) {
             self.abandon(means);
         }
@@ -96,13 +99,14 @@ impl Repair {
         if self.checkpoint.as_ref() != checkpoint {
             self.abandon(means);
             (self.checkpoint, self.lost) = (checkpoint.cloned(), BTreeSet::new());
+            self.unavailable.clear();
         }
     }
 
     fn abandon(&mut self, means: &mut Means) -> Option<BlockId> {
         let Fetch { id, .. } = self.fetch.take()?;
         means.fetcher.cancel(Asker::Repair);
-        means.block_store.remove_stored(id);
+        means.block_store.discard(id);
         Some(id)
     }
 
@@ -114,14 +118,24 @@ impl Repair {
                 .flat_map(|rank| rank.stands_for(it.ranks, self.size))
                 .map(|owner| it.block(owner))
         });
-        due.filter(|id| !block_store.sealed.contains(id) && !self.lost.contains(id))
+        due.filter(|id| !block_store.is_sound(*id) && !self.lost.contains(id))
+    }
+
+    pub fn is_done(&self, block_store: &BlockStore) -> bool {
+        self.wanted(block_store).all(|id| block_store.is_stored(id) && self.unavailable.contains_key(&id))
+    }
+
+    /// A holder whose disk keeps this rank from a block.
+    pub fn failing_holder(&self) -> Option<Rank> {
+        self.unavailable.values().find_map(|(_, holder)| *holder)
     }
 
     /// Asks for as many records as there is room for.
     pub fn advance(&mut self, means: &mut Means, mail: &mut Mail, holders: &Holders) {
         self.wake_at.take_if(|at| *at <= mail.now);
+        self.unavailable.retain(|&id, _| !means.block_store.is_sound(id));
         if self.fetch.is_none() && self.sealing.is_none() && self.wake_at.is_none() {
-            let id = self.wanted(means.block_store).next();
+            let id = self.wanted(means.block_store).min_by_key(|id| self.unavailable.get(id));
             self.fetch = id.map(|id| Fetch { id, next: 0, early: BTreeMap::new(), draft: None });
         }
         let Some(fetch) = &mut self.fetch else { return };
@@ -150,16 +164,22 @@ impl Repair {
             return;
         }
         self.abandon(means);
-        if failure == Failure::Lost {
-            self.lost.insert(id);
-            tracing::warn!(
-                "rank {}'s part of the checkpoint of round {} is on no disk any more",
-                id.owner,
-                id.round
-            );
+        self.wake_at = Some(now + RETRY_GAP);
+        match failure {
+            Failure::Unreadable(holder) => _ = self.unavailable.insert(id, (now, Some(holder))),
+            Failure::Lost if means.block_store.is_stored(id) => _ = self.unavailable.insert(id, (now, None)),
+            Failure::Lost => {
+                self.lost.insert(id);
+                self.wake_at = Some(now);
+                tracing::warn!(
+                    "rank {}'s part of the checkpoint of round {} is on no disk any more",
+                    id.owner,
+                    id.round
+                );
+            }
+            // A holder has heard of the next checkpoint, as this rank soon will.
+            Failure::Expired | Failure::Unavailable => {}
         }
-        // Otherwise a holder has heard of the next checkpoint, as this rank soon will.
-        self.wake_at = Some(if failure == Failure::Lost { now } else { now + RETRY_GAP });
     }
 
     /// The disk has answered a flush, or else a seal. Gives its error, if that is for a fetched block.
@@ -181,7 +201,7 @@ impl Repair {
 
     fn retry(&mut self, means: &mut Means, now: Time, id: BlockId) {
         self.abandon(means);
-        means.block_store.remove_stored(id);
+        means.block_store.discard(id);
         self.wake_at = Some(now + RETRY_GAP);
     }
 }

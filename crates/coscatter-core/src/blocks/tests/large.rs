@@ -31,6 +31,7 @@ fn batch(all: &[Bytes], first: u64) -> Batch {
     Batch {
         records: all.iter().skip(first as usize).take(IN_BATCH).cloned().collect(),
         total: all.len() as u64,
+        stamp: 0,
     }
 }
 
@@ -49,10 +50,10 @@ fn a_fetched_block_is_stored_a_quantum_a_turn_and_never_over_two_batches_wait() 
         while stored.len() < all.len() {
             // The holder answers at once, and so is always ahead of the decoding.
             for (nonce, _) in asker.fetches() {
-                let Batch { records, total } = batch(&all, sent as u64);
+                let Batch { records, total, stamp } = batch(&all, sent as u64);
                 sent += records.len();
                 let records = records.into_iter().map(|record| Message::Record(nonce, record));
-                for message in records.chain([Message::End(nonce, total)]) {
+                for message in records.chain([Message::End(nonce, total, stamp)]) {
                     asker.results.handle(&mut asker.mail, Rank(1), &encode(&message)).unwrap();
                 }
             }
@@ -78,7 +79,7 @@ fn a_fetch_that_a_new_epoch_cuts_short_leaves_nothing_on_the_disk() {
     let mut asker = Asker::start(1, Durability::Stored);
     let (nonce, id) = asker.fetches()[0];
     asker.hear(Message::Record(nonce, records(&asker).remove(0)));
-    asker.hear(Message::End(nonce, 9));
+    asker.hear(Message::End(nonce, 9, 0));
     let (holders, commit_state) = (asker.results.holders.take().unwrap(), asker.results.commit_state.clone());
     asker.results.start(&mut asker.mail, holders, commit_state);
     let requests = asker.results.block_store.disk.make_contiguous();
@@ -95,7 +96,9 @@ fn a_holder_loads_only_the_batch_that_is_asked_for() {
         matches!(asker.results.block_store.disk.pop_front(), Some(DiskRequest::Load(id, 40)) if id == copy)
     );
     asker.results.loaded(&mut asker.mail, copy, Ok(batch(&all, 40)));
-    assert!(matches!(asker.results.outbox.back(), Some((_, Message::End(7, total))) if *total == 2 + PIECES));
+    assert!(
+        matches!(asker.results.outbox.back(), Some((_, Message::End(7, total, _))) if *total == 2 + PIECES)
+    );
     assert_eq!(asker.results.outbox.len(), IN_BATCH + 1);
     asker.results.work(&mut asker.mail, false);
     assert!(asker.results.block_store.disk.is_empty() && asker.results.block_store.cached.is_none());
@@ -114,7 +117,7 @@ fn a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no
     (0..2).for_each(|nonce| holder.hear(Message::Fetch(nonce, id, 0)));
     assert_eq!(loads(&mut holder), 1);
     let records = vec![vec![0; 300 << 10].into()];
-    holder.results.loaded(&mut holder.mail, id, Ok(Batch { records, total: 9 }));
+    holder.results.loaded(&mut holder.mail, id, Ok(Batch { records, total: 9, stamp: 0 }));
     holder.results.outbox.pop_back();
     assert_eq!([loads(&mut holder), holder.results.outbox.len()], [0, 0]);
     holder.mail.now += Duration::from_secs(1);
@@ -125,9 +128,9 @@ fn a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no
 
 /// Answers a fetch with the first batch, and works until that has been decoded.
 fn hear_first_batch(asker: &mut Asker, nonce: Nonce) {
-    let Batch { records, total } = batch(&records(asker), 0);
+    let Batch { records, total, stamp } = batch(&records(asker), 0);
     records.into_iter().for_each(|record| asker.hear(Message::Record(nonce, record)));
-    asker.hear(Message::End(nonce, total));
+    asker.hear(Message::End(nonce, total, stamp));
     while asker.results.work(&mut asker.mail, false) {}
 }
 

@@ -1,5 +1,6 @@
 //! Catching up, and replies that outlive the incarnation that asked for them.
 
+mod bad_copies;
 mod large;
 mod poor_links;
 mod scarce;
@@ -114,10 +115,11 @@ impl Asker {
         let mut piece = Vec::new();
         Piece { offset: 0, width: 1 }.encode(Type::F64, &Run::default(), &mut piece);
         let records = [label].into_iter().chain(is_whole.then_some(piece)).chain([encode(&0_u64)]);
-        for message in records
-            .map(|it| Message::Record(nonce, it.into()))
-            .chain([Message::End(nonce, 2 + u64::from(is_whole))])
-        {
+        for message in records.map(|it| Message::Record(nonce, it.into())).chain([Message::End(
+            nonce,
+            2 + u64::from(is_whole),
+            0,
+        )]) {
             self.results.handle(&mut self.mail, holder(id), &encode(&message)).unwrap();
         }
         self.results.work(&mut self.mail, false);
@@ -211,7 +213,7 @@ fn a_fetch_that_a_new_name_has_cut_short_is_repeated() {
     let Message::Fetch(nonce, block, _) = asker.sent() else { panic!("no fetch") };
     asker.mail.channels.rename(&asker.settings, Incarnation(2));
     asker.mail.channels.set_roster(Time::ZERO, roster(asker.settings.job_config, 2));
-    asker.hear(Message::End(nonce, 0));
+    asker.hear(Message::NotFetched(nonce, Lack::Missing));
     assert!(matches!(asker.sent(), Message::Fetch(_, again, 0) if again == block));
 }
 
@@ -236,6 +238,7 @@ fn a_holder_that_dies_holds_up_no_other_and_its_successor_is_asked_for_the_rest(
     assert_eq!((asker.results.block_store.stored().count(), asker.results.has_caught_up()), (12, false));
     let (holders, commit_state) = (asker.results.holders.take().unwrap(), asker.results.commit_state.clone());
     asker.results.start(&mut asker.mail, holders, commit_state);
+    asker.results.end_rereading();
     asker.receive(stale, false);
     let open = asker.fetches();
     asker.serve_all(open);
@@ -264,6 +267,7 @@ fn a_new_epoch_waits_for_the_syncs_under_way_and_fetches_again_only_what_failed(
     let [own, copy] = asker.seals()[..] else { panic!("not two seals") };
     let (holders, commit_state) = (asker.results.holders.take().unwrap(), asker.results.commit_state.clone());
     asker.results.start(&mut asker.mail, holders, commit_state);
+    asker.results.end_rereading();
     asker.sync(own);
     assert!(asker.fetches().is_empty() && !asker.results.has_caught_up());
     asker.results.sealed(&mut asker.mail, copy, &Err("full".to_owned()));
@@ -304,13 +308,13 @@ fn a_block_that_the_disk_refuses_is_fetched_again_until_it_is_stored() {
 fn a_block_that_no_holder_has_leaves_the_rank_short_and_its_damaged_files_kept() {
     let (mut asker, _) = after_a_refusal();
     let fetch = asker.wait(false)[0];
-    asker.hear(Message::End(fetch.0, 0));
+    asker.hear(Message::NotFetched(fetch.0, Lack::Missing));
     assert!(asker.results.has_caught_up() && asker.results.is_short_of_copies());
     assert_eq!(asker.verdict(), Some("keep"));
 }
 
 #[test]
-fn a_copy_that_turns_out_damaged_is_set_aside_and_fetched_again_between_rounds() {
+fn a_copy_that_turns_out_damaged_is_set_aside_and_fetched_again_even_in_a_round() {
     let mut asker = Asker::start(1, Durability::Stored);
     let first = asker.fetches();
     asker.serve_all(first);
@@ -320,8 +324,8 @@ fn a_copy_that_turns_out_damaged_is_set_aside_and_fetched_again_between_rounds()
     assert!(
         matches!(asker.results.block_store.disk.pop_back(), Some(DiskRequest::SetAside(id)) if id == copy)
     );
-    assert!(asker.wait(true).is_empty() && asker.results.is_short_of_copies() && asker.verdict().is_none());
-    let again = asker.wait(false);
+    let again = asker.wait(true);
+    assert!(asker.results.is_short_of_copies() && asker.verdict().is_none());
     asker.serve_all(again);
     assert_eq!((asker.results.block_store.stored().count(), asker.verdict()), (2, Some("drop")));
 }
@@ -348,13 +352,13 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
         .map(Bytes::from)
         .collect();
     let copy = asker.record.block(Rank(1));
-    asker.results.loads.want(copy);
-    asker.results.work(&mut asker.mail, false);
+    asker.hear(Message::Read { nonce: 7, block: copy, components: 1, places: Words::new(&[5], 0) });
     asker.results.block_store.disk.clear();
-    asker.results.loaded(&mut asker.mail, copy, Ok(Batch { records, total: pieces + 2 }));
+    asker.results.loaded(&mut asker.mail, copy, Ok(Batch { records, total: pieces + 2, stamp: 0 }));
     scarce::refusing_over(400_000, || while asker.results.work(&mut asker.mail, false) {});
     assert!(
-        asker.results.block_store.cached.is_none() && asker.results.loads.wake_at().is_some(),
+        asker.results.block_store.cached.is_none()
+            && matches!(asker.sent(), Message::Refusal(7, Refusal::NotYet)),
         "it is put off"
     );
     assert_eq!((asker.results.block_store.stored().count(), asker.results.block_store.disk.len()), (2, 0));
@@ -398,7 +402,7 @@ fn a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs() {
     (0..3).for_each(|nonce| holder.hear(Message::Fetch(nonce, id, 0)));
     for _ in 0..3 {
         assert_eq!(loads(&mut holder), 1);
-        holder.results.loaded(&mut holder.mail, id, Ok(Batch { records: Vec::new(), total: 1 }));
+        holder.results.loaded(&mut holder.mail, id, Ok(Batch { records: Vec::new(), total: 1, stamp: 0 }));
         holder.results.work(&mut holder.mail, false);
         holder.mail.now += Duration::from_secs(1);
         holder.results.work(&mut holder.mail, false);
@@ -416,13 +420,14 @@ fn a_stray_copy_is_not_given_up_on_the_old_word_of_a_holder_that_has_since_lost_
     let stray = asker.record.block(Rank(1));
     asker.results.block_store.sealed.insert(stray);
     asker.fetches();
-    for (totals, is_kept) in [([3, 0], true), ([0, 3], true), ([3, 3], false)] {
-        asker.results.ask_about_extra_replicas(&mut asker.mail);
-        for (nonce, _) in asker.fetches() {
-            for (from, total) in (1..).map(Rank).zip(totals) {
-                asker.results.handle(&mut asker.mail, from, &encode(&Message::End(nonce, total))).unwrap();
-            }
+    asker.results.give_room();
+    for (answers, is_kept) in [([true, false], true), ([false, true], true), ([true, true], false)] {
+        asker.mail.now += Duration::from_secs(1);
+        asker.results.work(&mut asker.mail, false);
+        for (from, is_held) in (1..).map(Rank).zip(answers) {
+            let answer = encode(&Message::Checked(EpochId(1), stray, is_held));
+            asker.results.handle(&mut asker.mail, from, &answer).unwrap();
         }
-        assert_eq!(asker.results.block_store.is_stored(stray), is_kept, "{totals:?}");
+        assert_eq!(asker.results.block_store.is_stored(stray), is_kept, "{answers:?}");
     }
 }

@@ -56,7 +56,6 @@ impl Replicator {
         };
         let (window, of_primaries) = (window_at(topology.partner(me).unwrap_or(me)), window_at(me));
         let unsealed = BTreeSet::from_iter(topology.primaries(me).into_iter().chain([me]));
-        parts.block_store.open_checkpoint = Some((checkpoint.round, checkpoint.epoch));
         let begin = |&owner: &Rank| {
             let window = if owner == me { window } else { of_primaries };
             (

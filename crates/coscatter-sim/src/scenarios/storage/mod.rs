@@ -1,5 +1,6 @@
 //! Slow disks, and ranks that catch up.
 
+mod bad_files;
 mod catching_up;
 mod checkpoints;
 mod slow_disks;

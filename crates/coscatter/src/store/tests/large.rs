@@ -25,7 +25,7 @@ fn load(store: &Store, round: u64, first: u64) -> io::Result<Batch> {
 fn load_all(store: &Store, round: u64) -> Vec<Bytes> {
     let mut all = Vec::new();
     loop {
-        let Batch { records, total } = load(store, round, all.len() as u64).unwrap();
+        let Batch { records, total, .. } = load(store, round, all.len() as u64).unwrap();
         assert!((1..BATCH_BYTES / RECORD_BYTES + 2).contains(&records.len()));
         all.extend(records);
         if all.len() as u64 == total {

@@ -4,6 +4,7 @@ mod fuse;
 mod large;
 mod model;
 mod outsiders;
+mod scrubbing;
 pub(super) mod takeovers;
 
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
@@ -44,6 +45,7 @@ pub(super) fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequ
             DiskReply::Loaded(_, Ok(batch)) => String::from_utf8_lossy(&batch.records.join(&b'|')).into(),
             DiskReply::NotNow(..) => "later".into(),
             DiskReply::Gone(id, _) => format!("gone {}", id.round),
+            DiskReply::Unreadable(id, _) => format!("unreadable {}", id.round),
             _ => "error".into(),
         });
     });
@@ -336,7 +338,7 @@ fn a_file_that_cannot_be_read_is_neither_removed_nor_taken_for_damaged() {
     let (mut store, _) = open(folder.path());
     ask(&mut store, [block(1, &["a"]), vec![Save("state".into())]].concat());
     let mend = fail_reads(&names(folder.path())[0]);
-    assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["later"]);
+    assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["unreadable 1", "later"]);
     mend();
     assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["a"]);
     drop(store);

@@ -298,7 +298,7 @@ fn a_block_whose_file_is_deleted_cut_or_swapped_is_reported_and_one_that_is_put_
     [0, 2, 3].into_iter().for_each(|nth| fs::remove_file(&files[nth].1).unwrap());
     fs::write(&files[1].1, &files[1].0[..50]).unwrap();
     [2, 3].into_iter().for_each(|nth| fs::write(&files[nth].1, &files[3].0).unwrap());
-    std::thread::sleep(files::SETTLING);
+    std::thread::sleep(files::scrub::SETTLING);
     let mut gone = ask(&mut store, [CheckBlocks]);
     gone.sort();
     assert_eq!(gone, ["gone 1", "gone 2", "gone 3"]);
