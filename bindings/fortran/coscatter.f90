@@ -77,6 +77,8 @@
 !> With a grid of D dimensions, from coscatter_grids.f90, cells are (D, n) in every call. coscatter_local then points
 !> values(i1:i2, j1:j2 [, k1:k2]) at this rank's box, or values(1:k, i1:i2, ...) if there are components.
 !> A block for a gather or for coscatter_merge_into has that shape too, or is one row of its values.
+!> A block of several boxes holds them one after another, as one row or as (k, n). In a grid of one axis, coscatter_local
+!> refuses it, since its bounds would pass for cells.
 !>
 !> coscatter_checkpoints.f90 and coscatter_base.f90 describe the other calls.
 module coscatter

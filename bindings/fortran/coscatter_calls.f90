@@ -74,7 +74,7 @@ contains
     type(argument), intent(inout), optional :: out
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
-    if (present(out) .and. why == '') why = output_complaint(view_of(layout, world%rank), out)
+    if (present(out) .and. why == '') why = output_complaint(block_shape(layout, world%rank), out)
     if (why /= '') then
       status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
       return
@@ -116,7 +116,7 @@ contains
     integer :: stat
     call coscatter_wait(pending, result, deadline, stat)
     status = stat
-    if (status == COSCATTER_OK) status = c_local_view(result%handle, view)
+    if (status == COSCATTER_OK) status = c_block_shape(c_null_ptr, 0, result%handle, view)
     if (status /= COSCATTER_OK) return
     if (output_complaint(view, out) /= '') then
       status = c_usage_error(c_text(output_complaint(view, out)))
@@ -138,7 +138,7 @@ contains
     type(coscatter_result), intent(inout) :: result
     type(argument), intent(inout) :: out
     character(:), allocatable :: why
-    why = output_complaint(view_of(layout, world%rank), out)
+    why = output_complaint(block_shape(layout, world%rank), out)
     if (out%type /= type) why = 'out must have the type of the values'
     if (why /= '') then
       status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
@@ -155,7 +155,7 @@ contains
     type(c_options), intent(in) :: options
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
-    if (is_other_box(view_of(layout, world%rank), block)) why = OTHER_BOX
+    if (is_other_box(block_shape(layout, world%rank), block)) why = OTHER_BOX
     if (block%is_lost) why = LOST
     if (why /= '') then
       status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
@@ -228,7 +228,7 @@ contains
     type(c_view) :: view
     logical :: misfits
     misfits = .false.
-    if (c_local_view(result%handle, view) == COSCATTER_OK) misfits = is_other_block(view, values)
+    if (c_block_shape(c_null_ptr, 0, result%handle, view) == COSCATTER_OK) misfits = is_other_block(view, values)
     call pack_output(values)
     ! The library makes an error of a count that is not its block's.
     status = c_merge_into(result%handle, values%type, values%row, merge(0_c_size_t, values%count, misfits))
@@ -251,7 +251,7 @@ contains
     if (cells%is_lost) given%count = 0
     pattern%cells = given%count/dimensions_of(layout)
     pattern%cuts = max(cuts_of(cells)/dimensions_of(layout), 1_c_int64_t)
-    pattern%view = view_of(layout, world%rank)
+    pattern%view = block_shape(layout, world%rank)
     if (options%skip_outside) then
       status = c_pattern_new_skipping(world%handle, layout%handle, given, options%first_index, pattern%handle)
     else

@@ -65,6 +65,13 @@ module coscatter_grids
       type(c_view), intent(inout) :: view
     end function
 
+    integer(c_int32_t) function c_block_shape(layout, rank, result, view) bind(C, name='coscatter_block_shape')
+      import
+      type(c_ptr), value :: layout, result
+      integer(c_int32_t), value :: rank
+      type(c_view), intent(inout) :: view
+    end function
+
     integer(c_int32_t) function c_local_bounds(result, dimensions, lower, upper) bind(C, name='coscatter_local_bounds')
       import
       type(c_ptr), value :: result
@@ -201,7 +208,14 @@ contains
     dimensions = view%dimensions
   end function
 
-  !> The box of `owner`'s block. It has no axes, so any array fits it, if the handle is no layout: the library says that.
+  !> The shape of an array for `owner`'s block, whatever its boxes. It has no axes if the handle is no layout.
+  type(c_view) function block_shape(layout, owner) result(view)
+    type(coscatter_layout), intent(in) :: layout
+    integer, intent(in) :: owner
+    if (c_block_shape(layout%handle, owner, c_null_ptr, view) /= COSCATTER_OK) view = c_view(dimensions=0)
+  end function
+
+  !> The first box of `owner`'s block. It has no axes, so any array fits it, if the handle is no layout: the library says that.
   type(c_view) function view_of(layout, owner) result(view)
     type(coscatter_layout), intent(in) :: layout
     integer, intent(in) :: owner

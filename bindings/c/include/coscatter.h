@@ -549,6 +549,13 @@ coscatter_status coscatter_layout_view(const struct coscatter_layout *layout,
 // Gives the box that coscatter_local holds, counted as in the scatter.
 coscatter_status coscatter_local_view(const struct coscatter_result *result, struct coscatter_view *view);
 
+// For Fortran, which judges shapes: the view of `result`, or if that is NULL of `rank` in `layout`.
+// A block of several boxes is a table of components by cells.
+coscatter_status coscatter_block_shape(const struct coscatter_layout *layout,
+                                       int32_t rank,
+                                       const struct coscatter_result *result,
+                                       struct coscatter_view *view);
+
 // Gives the bounds of coscatter_local as a Fortran array of `dimensions` dimensions, the fastest first: the components,
 // which may be left out if there is one, and then the box. `lower` and `upper` have room for so many, and are inclusive.
 coscatter_status coscatter_local_bounds(const struct coscatter_result *result,

@@ -241,6 +241,33 @@ pub extern "C" fn coscatter_local_view(
     })
 }
 
+/// For Fortran, which judges shapes: the view of `result`, or if that is NULL of `rank` in `layout`.
+/// A block of several boxes is a table of components by cells.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_block_shape(
+    layout: Option<&LayoutHandle>,
+    rank: i32,
+    result: Option<&ResultHandle>,
+    view: Option<&mut MaybeUninit<View>>,
+) -> Code {
+    guard(|| {
+        let ((layout, rank), components) = match result {
+            Some(result) => (result.place(), result.block().components),
+            None => {
+                let layout = &given(layout, "layout")?.0;
+                ((layout, args::rank(rank, layout.ranks())?), layout.components())
+            }
+        };
+        let (mut shape, cells) = (View::new(layout, rank, 0), layout.block(rank));
+        if layout.boxes_of(rank).len() > 1 {
+            let end = [components.into(), (cells.end - cells.start).cast_signed(), 1];
+            shape = View { dimensions: 2, order: COSCATTER_ORDER_FORTRAN, start: [0; 3], end, ..shape };
+        }
+        given(view, "view")?.write(View { strides: [0; 3], ..shape });
+        Ok(())
+    })
+}
+
 /// Gives the bounds of coscatter_local as a Fortran array of `dimensions` dimensions, the fastest first: the components,
 /// which may be left out if there is one, and then the box. `lower` and `upper` have room for so many, and are inclusive.
 #[unsafe(no_mangle)]
