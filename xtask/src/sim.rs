@@ -46,6 +46,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --fault-mix=spares", 2 * cores),
         format!("--seeds={cores} --fault-mix=spares --checkpoints"),
         format!("--seeds={cores} --fault-mix=drains --checkpoints"),
+        format!("--seeds={cores} --fault-mix=moves --checkpoints"),
         format!("--seeds={} --grids", 20 * cores),
         format!("--seeds={} --more-operations", 20 * cores),
         format!("--seeds={} --more-operations --patterns", 5 * cores),

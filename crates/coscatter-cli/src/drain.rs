@@ -3,7 +3,7 @@
 use crate::job_choice::JobChoice;
 use anyhow::{Result, bail, ensure};
 use coscatter::Config;
-use coscatter::observe::{DrainRequest, Draining, Purpose, Spare, Verdict};
+use coscatter::observe::{Courier, Draining, Offer, Purpose, Verdict};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -31,54 +31,61 @@ pub fn run(Args { host, job, now, timeout }: &Args) -> Result<ExitCode> {
     let (seeds, key) = worlds.remove(0);
     ensure!(!seeds.is_empty(), "no rank on this machine has that key; give the address of a seed");
     (config.seeds, config.key) = (seeds, Some(key));
-    let request =
-        |is_partly_moved| Purpose::Drain(DrainRequest { host: host.clone(), at_once: *now, is_partly_moved });
-    let mut asker = Spare::new(&config, 0)?.with_purpose(request(false));
-    let (mut had_ranks, mut said) = (false, "");
+    let mut courier = Courier::new(&config)?;
+    let offer = Offer::new(courier.name(), 0, Purpose::Drain { host: host.clone(), at_once: *now });
+    let (mut had_ranks, mut said) = (false, Vec::new());
     loop {
-        while let Some((verdict, _)) = asker.poll()? {
-            let news = match verdict {
-                Verdict::Draining(Draining::NoRanks) if had_ranks => return see_off(asker, host),
-                Verdict::Draining(Draining::NoRanks) => bail!("the job has no host `{host}`"),
-                Verdict::Draining(Draining::NeedsItsVoters) => {
-                    bail!(
-                        "{host} has half of the job's voters or more; a job needs three hosts to be drained of one"
-                    )
+        while let Some((reply, _)) = courier.poll(&offer)? {
+            let news = match reply.verdict {
+                Verdict::Draining(Draining::NoRanks(_)) if !had_ranks => {
+                    bail!("the job has no host `{host}`")
                 }
-                Verdict::Draining(Draining::AwaitsSpare) => {
-                    "waiting for a spare, or for launchers with --absorb"
+                Verdict::Draining(Draining::NoRanks(Some(false))) => {
+                    crate::complain(format_args!("the job has left {host}"));
+                    return Ok(ExitCode::SUCCESS);
                 }
-                Verdict::Draining(Draining::AwaitsCheckpoint) => {
-                    "waiting for the program's next checkpoint; --now would not"
-                }
-                Verdict::Draining(Draining::Moving | Draining::PartlyMoved) => "the ranks are moving",
+                Verdict::Draining(stage) => Some(describe(host, stage)?.to_owned()),
+                Verdict::NoHolder(owner) => Some(format!(
+                    "waiting until another host has read back a good copy of rank {owner}'s blocks"
+                )),
                 Verdict::Bare => bail!("the job is bare, so it has no copies to go on from"),
                 Verdict::Closed => bail!("the job has closed"),
-                Verdict::Undecided => said,
+                Verdict::Undecided => None,
                 _ => continue,
             };
             had_ranks = true;
-            if verdict == Verdict::Draining(Draining::PartlyMoved) {
-                asker = asker.with_purpose(request(true));
-            }
-            if std::mem::replace(&mut said, news) != news {
-                crate::complain(news);
+            // The voters differ in what they know, so each line comes once.
+            if let Some(news) = news.filter(|it| !said.contains(it)) {
+                crate::complain(&news);
+                said.push(news);
             }
         }
         ensure!(
-            asker.silence() < *timeout,
+            courier.silence() < *timeout,
             "no rank of the job answers; it has ended, or has other seeds or another key"
         );
         std::thread::sleep(TURN);
     }
 }
 
-/// The voters tell the old processes of their successors whenever they are asked.
-fn see_off(mut asker: Spare, host: &str) -> Result<ExitCode> {
-    crate::complain(format_args!("the job has left {host}"));
-    for _ in 0..100 {
-        while asker.poll()?.is_some() {}
-        std::thread::sleep(TURN);
-    }
-    Ok(ExitCode::SUCCESS)
+/// What a drain waits for at this `stage`, or why it has failed.
+fn describe(host: &str, stage: Draining) -> Result<&'static str> {
+    Ok(match stage {
+        Draining::AwaitsSpare => "waiting for a spare, or for launchers with --absorb",
+        Draining::AwaitsCheckpoint => "waiting for the program's next checkpoint; --now would not",
+        Draining::Moving => "the ranks are moving",
+        Draining::NoRanks(Some(true)) => {
+            bail!(
+                "the ranks have moved, but the job has lost a block; keep the store of {host}, which may have it"
+            )
+        }
+        Draining::NoRanks(_) => "waiting until every block is on two other disks",
+        Draining::NeedsItsVoters => {
+            bail!("{host} has half of the job's voters or more; a job needs three hosts to be drained of one")
+        }
+        Draining::Failed => bail!(
+            "the ranks could not join from another machine, whose launcher says why, so they stay on {host}. \
+             On a shared file system, each machine needs a --store of its own"
+        ),
+    })
 }

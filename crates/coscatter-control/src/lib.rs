@@ -17,7 +17,7 @@ pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
 pub use membership::members::{last_location, upgraded_state};
 pub use membership::restore::{RestoreError, restored_state};
-pub use vacancies::{DrainRequest, Draining, Offer, Purpose, Reply, Vacancy, Verdict};
+pub use vacancies::{Cause, Draining, Duty, Leaseholder, Move, Offer, Process, Purpose, Reply, Verdict};
 
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

@@ -32,6 +32,9 @@ pub enum FaultMix {
     /// The same, but hosts are drained too, the others may absorb them, ranks start apart, and holders restart.
     /// No seed chooses this itself.
     Drains,
+    /// Drains are called off or fail, and hosts return or reboot after a move: every rank must keep a launcher.
+    /// No seed chooses this itself.
+    Moves,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
     Hostile,
 }
@@ -43,7 +46,11 @@ impl FaultMix {
     }
 
     pub(crate) fn has_takeovers(self) -> bool {
-        matches!(self, FaultMix::Spares | FaultMix::Drains)
+        self == FaultMix::Spares || self.has_drains()
+    }
+
+    pub(crate) fn has_drains(self) -> bool {
+        matches!(self, FaultMix::Drains | FaultMix::Moves)
     }
 }
 
@@ -271,7 +278,7 @@ impl Scenario {
 
     /// A drain names its host. Otherwise all are pretend hosts of one name.
     pub fn host_name(&self, machine: usize) -> String {
-        if self.fault_mix == FaultMix::Drains { format!("host-{machine}") } else { "host".into() }
+        if self.fault_mix.has_drains() { format!("host-{machine}") } else { "host".into() }
     }
 
     /// Only sizes are chosen here. What the exchange does about them is its own affair.

@@ -36,8 +36,8 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let mut supervisor = Command::new(env::current_exe().context("cannot find my own program")?);
     supervisor.arg("supervise").arg(format!("--launcher={}", std::process::id()));
     supervisor.env("COSCATTER_SIZE", place.size.to_string());
-    // A spare's supervisor reads the settings as a rank does.
-    supervisor.envs((args.spare || args.absorb).then_some(("COSCATTER_RANK", "0")));
+    // A supervisor that speaks to the job reads the settings as a rank does.
+    supervisor.envs(place.is_partial().then_some(("COSCATTER_RANK", "0")));
     supervisor.envs(args.resize.then_some(("COSCATTER_RESIZE", "yes")));
     supervisor.envs(args.ports.as_ref().map(|ports| ("COSCATTER_PORTS", ports)));
     supervisor.envs(args.interface.as_ref().map(|interface| ("COSCATTER_INTERFACE", interface)));

@@ -8,7 +8,6 @@
 //!    └─ rank ...    each in a process group of its own
 //! ```
 
-mod absorber;
 mod args;
 mod input;
 mod launcher;

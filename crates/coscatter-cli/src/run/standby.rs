@@ -1,157 +1,336 @@
-//! The supervisor of `coscatter run --spare`, until it has ranks: it waits for a grant, and keeps that alive while they join.
+//! A supervisor's dealings with a job on several machines: it learns from the job which ranks it is to run.
 //!
 //! The job gives it numbers of ranks and addresses. What it runs is only ever its own command line.
 
 use super::args::Args;
 use super::output::Output;
-use super::process::{ENDING, HURRY};
 use anyhow::{Result, bail, ensure};
-use coscatter::observe::{Purpose, Spare, Vacancy, Verdict, name_ranks};
+use coscatter::observe::{
+    Cause, Courier, Duty, Leaseholder, Note, Offer, Process, Purpose, Reply, Verdict, name_ranks,
+};
 use coscatter::{Config, Rank};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 /// How often it looks for replies.
 pub const TURN: Duration = Duration::from_millis(10);
 /// How long the voters must be gone before the job counts as ended. They may only be restarting.
 const LAST_CALL: Duration = Duration::from_secs(5);
+/// How long a launcher holds back its own ranks for a seed that is silent, and in a running job for a word of its leader.
+const SEED_PATIENCE: Duration = Duration::from_secs(1);
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long it takes no ranks after its program has failed to join. The time doubles.
+const FIRST_REST: Duration = Duration::from_secs(4);
+const LONGEST_REST: Duration = Duration::from_secs(32);
 
-pub struct Standby<'a> {
-    spare: Spare,
-    config: Config,
-    room: u32,
-    output: &'a Output,
-    /// The last reason for waiting that it has given.
-    said: String,
-    /// What it has been granted, and until when.
-    lease: Option<(Vacancy, Instant)>,
+const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
+
+/// Which further ranks a launcher would take.
+#[derive(PartialEq)]
+enum Role {
+    /// Those of a whole host, until they have joined.
+    Spare,
+    /// These of its command line, each on a host of that name.
+    Own(Vec<(Rank, String)>),
+    Absorber,
+    Full,
 }
 
-/// How the wait has ended.
-pub enum Waited {
-    Granted(Vec<u32>),
-    /// With this exit code.
-    Ended(u8),
+/// What the supervisor must do.
+pub enum Change {
+    Start(Vec<Rank>),
+    Kill(Vec<Rank>),
+}
+
+pub struct Standby<'a> {
+    courier: Courier,
+    leases: Leaseholder,
+    role: Role,
+    absorbs: bool,
+    config: Config,
+    machine: String,
+    output: &'a Output,
+    began: Instant,
+    /// The ranks that have been started, and neither given back nor superseded.
+    running: BTreeSet<Rank>,
+    /// The last process of each rank that has said that it joined.
+    members: BTreeMap<Rank, Process>,
+    /// These are counted in turns, so that a launcher which was paused asks again before it gives up.
+    silence: Duration,
+    leaders_silence: Duration,
+    waited_at: Instant,
+    rest: Duration,
+    rests_until: Instant,
+    /// The last reason for waiting that it has given.
+    said: String,
+    has_met: bool,
 }
 
 impl<'a> Standby<'a> {
-    pub fn new(args: &Args, output: &'a Output) -> Result<Standby<'a>> {
+    /// `own` has the ranks of the command line, each with the name of its host.
+    pub fn new(
+        args: &Args,
+        output: &'a Output,
+        machine: String,
+        own: Vec<(Rank, String)>,
+    ) -> Result<Standby<'a>> {
         // A bad setting shows now, and not when the spare is needed.
         let config = Config::from_env()?;
-        let purpose =
-            if args.absorb { Purpose::Absorb(Rank(args.place()?.first_rank)) } else { Purpose::Spare };
-        let spare = Spare::new(&config, args.ranks)?.with_purpose(purpose);
-        Ok(Standby { spare, config, room: args.ranks, output, said: String::new(), lease: None })
-    }
-
-    /// A further offer of the same machine.
-    pub fn another(&self) -> Result<Standby<'a>> {
-        let (spare, config) = (Spare::new(&self.config, self.room)?.like(&self.spare), self.config.clone());
-        Ok(Standby { spare, config, said: String::new(), lease: None, ..*self })
+        let mut courier = Courier::new(&config)?;
+        if !args.spare {
+            courier.follow_next_job();
+        }
+        let began = Instant::now();
+        Ok(Standby {
+            leases: Leaseholder::new(Offer::new(courier.name(), args.ranks, Purpose::Watch), machine.clone()),
+            courier,
+            role: if args.spare { Role::Spare } else { Role::Own(own) },
+            absorbs: args.absorb,
+            config,
+            machine,
+            output,
+            began,
+            running: BTreeSet::new(),
+            members: BTreeMap::new(),
+            silence: Duration::ZERO,
+            leaders_silence: Duration::ZERO,
+            waited_at: began,
+            rest: FIRST_REST,
+            rests_until: began,
+            said: String::new(),
+            has_met: false,
+        })
     }
 
     pub fn voters(&self) -> &[SocketAddr] {
-        self.spare.voters()
+        self.courier.voters()
     }
 
-    pub fn wait(&mut self, signals: &Receiver<i32>, launcher_lives: impl Fn() -> bool) -> Result<Waited> {
-        self.spare.set_taken(None);
-        let (mut has_met, mut is_closed) = (false, false);
-        // Counted in turns, so that a spare which was paused asks again before it gives up.
-        let mut silence = Duration::ZERO;
-        while launcher_lives() {
-            while let Some((verdict, sent)) = self.spare.poll()? {
-                is_closed = verdict == Verdict::Closed;
-                if !self.voters().is_empty() && !std::mem::replace(&mut has_met, true) {
-                    self.output
-                        .note(format_args!("this spare has met the job, and waits for a host to be lost"));
-                }
-                if let Some(ranks) = self.hear(verdict, sent)? {
-                    return Ok(Waited::Granted(ranks));
-                }
+    /// Whether the launcher must stay even if none of its ranks runs.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.role, Role::Spare | Role::Own(_))
+            || self.leases.offer().stopped.iter().any(|it| matches!(it, Process::Member(..)))
+    }
+
+    /// Whether it has anything to say to the job.
+    pub fn is_active(&self) -> bool {
+        let Offer { taken, stopped, .. } = self.leases.offer();
+        self.role != Role::Full || !taken.is_empty() || !stopped.is_empty()
+    }
+
+    pub fn note(&mut self, note: Note) {
+        match note {
+            Note::Voters(voters) => self.courier.try_voters(voters),
+            Note::Joined(rank, name) => {
+                self.members.insert(rank, Process::Member(rank, name));
+                self.leases.note_joined(rank);
             }
-            silence = self.spare.silence().min(silence + 2 * TURN);
-            if (is_closed || self.spare.is_refused()) && silence > LAST_CALL {
-                self.output.note(format_args!("the job has ended without this spare"));
-                return Ok(Waited::Ended(0));
+            Note::Superseded(rank) => _ = self.running.remove(&rank),
+        }
+    }
+
+    /// The process of `rank` has ended as superseded. Its successor may yet die before it joins.
+    pub fn note_superseded(&mut self, rank: Rank) {
+        self.members.get(&rank).into_iter().for_each(|it| self.leases.note_stopped(it.clone()));
+        self.silence = Duration::ZERO;
+    }
+
+    /// The process of `rank` has ended, and is not restarted. If it was taken over and has not joined, the launcher gives back
+    /// its share, and must kill those ranks.
+    pub fn give_back(&mut self, rank: Rank) -> Option<Vec<Rank>> {
+        let share = self.leases.note_failure(rank)?;
+        self.running.retain(|it| !share.contains(it));
+        (self.rests_until, self.rest) = (Instant::now() + self.rest, LONGEST_REST.min(2 * self.rest));
+        Some(share)
+    }
+
+    /// Gives the next change. It never waits. A launcher that is ending only keeps the leases that it has.
+    ///
+    /// # Errors
+    /// If a spare can never be of use.
+    pub fn poll(&mut self, takes_more: bool) -> Result<Option<Change>> {
+        let change = loop {
+            if let Some(duty) = self.leases.poll(self.began.elapsed()) {
+                break Some(self.announce(duty));
             }
-            ensure!(
-                silence < self.config.join_timeout,
-                "no rank of the job has answered this spare within COSCATTER_JOIN_TIMEOUT; it needs the job's seeds and key"
-            );
-            match signals.recv_timeout(TURN) {
-                Ok(signal) if signal == HURRY || ENDING.contains(&signal) => {
-                    return Ok(Waited::Ended(128 + signal as u8));
+            self.update_role();
+            self.leases.set_purpose(if takes_more { self.purpose() } else { Purpose::Watch });
+            if !self.is_active() {
+                break None;
+            }
+            // A thread that can't start now may at the next turn.
+            let Ok(Some((reply, sent))) = self.courier.poll(self.leases.offer()) else { break self.wait()? };
+            if let Some(change) = self.hear(&reply, sent)? {
+                break Some(change);
+            }
+        };
+        match &change {
+            Some(Change::Start(ranks)) => self.running.extend(ranks),
+            Some(Change::Kill(ranks)) => self.running.retain(|it| !ranks.contains(it)),
+            None => {}
+        }
+        Ok(change)
+    }
+
+    fn update_role(&mut self) {
+        if let Role::Own(own) = &mut self.role {
+            own.retain(|(rank, _)| !self.running.contains(rank) || self.leases.is_joining(*rank));
+        }
+        let Offer { taken, .. } = self.leases.offer();
+        if self.role == Role::Own(Vec::new())
+            || (self.role == Role::Spare && self.leases.has_joined() && taken.is_empty())
+        {
+            self.role = if self.absorbs { Role::Absorber } else { Role::Full };
+        }
+    }
+
+    fn purpose(&self) -> Purpose {
+        let by_host = |&rank: &Rank| Process::OnHost(rank, self.machine.clone(), None);
+        let own = || {
+            let member = self.running.iter().find_map(|rank| self.members.get(rank).cloned());
+            member.or_else(|| self.running.iter().find(|&&it| !self.leases.is_joining(it)).map(by_host))
+        };
+        match &self.role {
+            _ if Instant::now() < self.rests_until => Purpose::Watch,
+            Role::Spare => Purpose::Spare,
+            Role::Own(_) => Purpose::Return(self.unstarted()),
+            Role::Absorber => own().map_or(Purpose::Watch, Purpose::Absorb),
+            Role::Full => Purpose::Watch,
+        }
+    }
+
+    fn unstarted(&self) -> Vec<(Rank, String)> {
+        let Role::Own(own) = &self.role else { return Vec::new() };
+        own.iter().filter(|it| !self.running.contains(&it.0)).cloned().collect()
+    }
+
+    fn announce(&mut self, duty: Duty) -> Change {
+        match duty {
+            Duty::Take(Cause::Return, ranks) => {
+                self.output.note(format_args!("moving {} here from another host", name_ranks(&ranks)));
+                Change::Start(ranks)
+            }
+            Duty::Take(cause, ranks) => {
+                let kind = if cause == Cause::Drain { "drained" } else { "lost" };
+                self.output.note(format_args!("taking over {} from a {kind} host", name_ranks(&ranks)));
+                self.said.clear();
+                Change::Start(ranks)
+            }
+            Duty::Kill(ranks) => {
+                self.output.note(format_args!("{LAPSED}"));
+                Change::Kill(ranks)
+            }
+            Duty::TakeBack(rank) => {
+                self.output.note(format_args!(
+                    "no other process has joined as rank {rank}, so it starts here again"
+                ));
+                if self.role == Role::Spare {
+                    self.role = Role::Full;
                 }
-                _ => {}
+                Change::Start(vec![rank])
             }
         }
-        Ok(Waited::Ended(1))
     }
 
-    /// For a launcher that has ranks already: gives those that it has just been granted. It never waits.
-    pub fn look(&mut self) -> Result<Option<Vec<u32>>> {
+    fn hear(&mut self, reply: &Reply, sent: Instant) -> Result<Option<Change>> {
+        let is_spare = self.role == Role::Spare;
         // A world of another size may have the seeds for a while.
-        while let Ok(Some((verdict, sent))) = self.spare.poll() {
-            if let Some(ranks) = self.hear(verdict, sent)? {
-                return Ok(Some(ranks));
-            }
+        if reply.size as usize != self.config.size {
+            ensure!(
+                !is_spare,
+                "the job has {} ranks, but this spare was told of {}",
+                reply.size,
+                self.config.size
+            );
+            return Ok(self.start_own(|_| true));
         }
-        Ok(None)
-    }
-
-    fn hear(&mut self, verdict: Verdict, sent: Instant) -> Result<Option<Vec<u32>>> {
-        let reason = match verdict {
-            Verdict::Granted(vacancy, left) if sent.elapsed() < left / 2 => {
-                let ranks = Vec::from_iter(vacancy.ranks.iter().map(|rank| rank.0));
-                ensure!(
-                    ranks.len() <= self.room as usize
-                        && ranks.is_sorted_by(|a, b| a < b)
-                        && ranks.last().is_some_and(|&last| (last as usize) < self.config.size),
-                    "the job has granted ranks that this spare did not offer to run"
-                );
-                self.output.note(format_args!("taking over {} from a lost host", name_ranks(&vacancy.ranks)));
-                self.spare.set_taken(Some(vacancy.clone()));
-                (self.lease, self.said) = (sent.checked_add(left).map(|end| (vacancy, end)), String::new());
-                return Ok(Some(ranks));
+        if is_spare && reply.history.is_some() && !std::mem::replace(&mut self.has_met, true) {
+            self.output.note(format_args!("this spare has met the job, and waits for a host to be lost"));
+        }
+        self.leases.hear(self.began.elapsed(), sent - self.began, reply);
+        if !matches!(reply.verdict, Verdict::NoVacancy | Verdict::Undecided) {
+            self.leaders_silence = Duration::ZERO;
+        }
+        let reason = match &reply.verdict {
+            Verdict::Bare if is_spare => {
+                bail!(
+                    "the job is bare, so it has no copies for a spare to go on from; unset COSCATTER_DURABILITY"
+                )
             }
-            Verdict::Bare => bail!(
-                "the job is bare, so it has no copies for a spare to go on from; unset COSCATTER_DURABILITY"
-            ),
+            Verdict::Bare | Verdict::Closed => {
+                if reply.verdict == Verdict::Bare && self.role == Role::Absorber {
+                    self.output.note(
+                        "this launcher absorbs no ranks: the job is bare, so it has no copies to go on from",
+                    );
+                    self.role = Role::Full;
+                }
+                self.leases.forget_stopped();
+                return Ok(self.start_own(|_| true));
+            }
+            Verdict::Free(ranks) => return Ok(self.start_own(|rank| ranks.contains(rank))),
+            Verdict::NoHolder(owner) if matches!(self.role, Role::Own(_)) => {
+                format!(
+                    "these ranks run on another host, and stay there while no other holder of rank {owner}'s blocks answers"
+                )
+            }
             Verdict::NoHolder(owner) => format!(
-                "no holder of rank {owner}'s blocks answers. Bring one back; or, to go on without those blocks, start the lost ranks by hand"
+                "a host is lost, but is not taken over: no holder of rank {owner}'s blocks answers. \
+                 Bring one back; or, to go on without those blocks, start the lost ranks by hand"
             ),
-            Verdict::NoRoom(ranks) => format!("it had {ranks} ranks, and this spare has -n {}", self.room),
+            Verdict::NoRoom(ranks) => format!(
+                "a host is lost, but is not taken over: it had {ranks} ranks, and this spare has -n {}",
+                self.leases.offer().room
+            ),
             Verdict::Granted(..)
             | Verdict::NoVacancy
             | Verdict::Undecided
-            | Verdict::Closed
             | Verdict::Polling
-            | Verdict::Draining(_) => {
-                return Ok(None);
-            }
+            | Verdict::Draining(_) => return Ok(None),
         };
         if reason != self.said {
-            self.output.note(format_args!("a host is lost, but is not taken over: {reason}"));
+            self.output.note(&reason);
             self.said = reason;
         }
         Ok(None)
     }
 
-    /// Renews the lease, and says whether it still holds.
-    pub fn renew(&mut self) -> bool {
-        let Some((taken, end)) = &mut self.lease else { return false };
-        if Instant::now() >= *end {
-            return false;
+    /// Starts ranks of the command line without a lease.
+    fn start_own(&self, is_free: impl Fn(&Rank) -> bool) -> Option<Change> {
+        let ranks = Vec::from_iter(self.unstarted().into_iter().map(|it| it.0).filter(is_free));
+        (!ranks.is_empty()).then_some(Change::Start(ranks))
+    }
+
+    /// No reply is left to hear in this turn. This ends the waits that have no answer to expect.
+    fn wait(&mut self) -> Result<Option<Change>> {
+        let turn = std::mem::replace(&mut self.waited_at, Instant::now()).elapsed().min(2 * TURN);
+        self.silence = self.courier.silence().min(self.silence + turn);
+        self.leaders_silence += turn;
+        let has_ended = self.courier.seems_ended() && self.silence > LAST_CALL;
+        let is_silent = self.silence >= self.config.join_timeout;
+        if has_ended || is_silent {
+            self.leases.forget_stopped();
         }
-        while let Ok(Some((verdict, sent))) = self.spare.poll() {
-            if let Verdict::Granted(vacancy, left) = verdict
-                && vacancy == *taken
-            {
-                *end = sent.checked_add(left).unwrap_or(sent).max(*end);
+        match self.role {
+            _ if !self.leases.offer().taken.is_empty() => self.leaders_silence = Duration::ZERO,
+            Role::Spare if has_ended => {
+                self.output.note(format_args!("the job has ended without this spare"));
+                self.role = Role::Full;
             }
+            Role::Spare => ensure!(
+                !is_silent,
+                "no rank of the job has answered this spare within COSCATTER_JOIN_TIMEOUT; it needs the job's seeds and key"
+            ),
+            Role::Own(_) => {
+                let is_unasked = match self.voters() {
+                    [] => !self.courier.awaits_reply() || self.leaders_silence > SEED_PATIENCE,
+                    _ if self.running.is_empty() => self.leaders_silence > LEADER_PATIENCE,
+                    _ => has_ended || is_silent,
+                };
+                return Ok(self.start_own(|_| is_unasked));
+            }
+            Role::Absorber | Role::Full => {}
         }
-        true
+        Ok(None)
     }
 }

@@ -1,15 +1,17 @@
 //! The ranks' parent. It starts them, restarts those that crash, and ends the job when one is gone for good.
 
-use super::absorber::{Absorber, Change};
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
 use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
-use super::standby::{self, Standby, Waited};
+use super::standby::{self, Change, Standby};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded, remove_stale_ids};
+use coscatter::Rank;
+use coscatter::observe::{
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Logbook, Note, name_ranks, remove_stale_ids,
+};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -31,8 +33,6 @@ const SIGNAL_LAG: Duration = Duration::from_millis(500);
 /// When thousands of ranks fail together, the first few say why.
 const MAX_FAILURES_NAMED: u32 = 8;
 
-const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
-
 pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     // Out of the launcher's group, a signal to that group reaches the ranks once, and SIGKILL misses us.
     rustix::process::setsid().context("cannot start a session")?;
@@ -43,18 +43,9 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
 
     let output = Output::start().context("cannot start copying output")?;
     let descendants = Descendants::adopt()?;
-    let (code, was_asked_to_stop) = if args.run.spare {
-        stand_by(&args.run, &output, &signals, launcher_lives).unwrap_or_else(|error| {
-            output.note(format_args!("{error:#}"));
-            (1, false)
-        })
-    } else {
-        let ranks = Vec::from_iter((args.run.place()?.first_rank..).take(args.run.ranks as usize));
-        let mut job = Job::new(&args.run, &output, ranks, None)?;
-        job.absorber =
-            args.run.absorb.then(|| Standby::new(&args.run, &output)).transpose()?.map(Absorber::new);
-        (job.run(&signals, launcher_lives), job.is_asked_to_stop)
-    };
+    let mut job = Job::new(&args.run, &output)?;
+    let (code, was_asked_to_stop) = (job.run(&signals, launcher_lives), job.is_asked_to_stop);
+    drop(job);
     drop(descendants);
     remove_stale_ids();
     if let Some(ours) =
@@ -77,30 +68,6 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
         signal != Some(HURRY) && limited_since.is_none_or(|since| since.elapsed() < args.run.grace)
     });
     Ok(if code == 0 { delivered.err().map_or(0, Undelivered::exit_code) } else { code }.into())
-}
-
-/// Runs a spare, and gives its exit code, and whether it was asked to stop.
-fn stand_by(
-    args: &Args,
-    output: &Output,
-    signals: &Receiver<i32>,
-    launcher_lives: impl Fn() -> bool,
-) -> Result<(u8, bool)> {
-    let mut standby = Standby::new(args, output)?;
-    loop {
-        let ranks = match standby.wait(signals, &launcher_lives)? {
-            Waited::Granted(ranks) => ranks,
-            Waited::Ended(code) => return Ok((code, code > 128)),
-        };
-        remove_stale_ids();
-        let _descendants = Descendants::adopt()?;
-        let mut job = Job::new(args, output, ranks, Some(standby))?;
-        let code = job.run(signals, &launcher_lives);
-        match job.standby.take().filter(|_| job.has_lapsed) {
-            Some(again) => standby = again,
-            None => return Ok((code, job.is_asked_to_stop)),
-        }
-    }
 }
 
 fn signal_channel() -> Result<Receiver<i32>> {
@@ -141,12 +108,12 @@ enum Phase {
 struct Job<'a> {
     args: &'a Args,
     place: Place,
-    /// In ascending order.
+    /// Those of the command line, or a spare's first, in ascending order.
     ranks: Vec<u32>,
-    /// A spare's, until its ranks have joined.
+    /// If other launchers start some of the job's ranks.
     standby: Option<Standby<'a>>,
-    has_lapsed: bool,
-    absorber: Option<Absorber<'a>>,
+    /// How often each rank has been started.
+    starts: HashMap<u32, u32>,
     machine: String,
     output: &'a Output,
     alive: HashMap<Pid, Incarnation>,
@@ -156,7 +123,9 @@ struct Job<'a> {
     headless: Vec<Pid>,
     /// Further groups that were asked to end. A script's program has its own under `timeout`, `setsid` or `set -m`.
     strays: HashSet<Pid>,
-    superseded: Option<Superseded>,
+    logbook: Option<Logbook>,
+    /// The ranks whose last processes were superseded, each with its exit code once it has one.
+    superseded: Vec<(u32, u8)>,
     input: Input,
     is_asked_to_stop: bool,
     phase: Phase,
@@ -167,29 +136,22 @@ struct Job<'a> {
 }
 
 impl<'a> Job<'a> {
-    fn new(
-        args: &'a Args,
-        output: &'a Output,
-        ranks: Vec<u32>,
-        standby: Option<Standby<'a>>,
-    ) -> Result<Job<'a>> {
+    fn new(args: &'a Args, output: &'a Output) -> Result<Job<'a>> {
         let machine = env::var("COSCATTER_HOST")
             .ok()
             .filter(|name| !name.is_empty())
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
-        let superseded = (args.max_restarts > 0 || args.spare)
-            .then(|| Superseded::new(standby.as_ref().map_or(&[], Standby::voters)))
-            .transpose();
-        let place = Place { first_rank: ranks[0], ranks: ranks.len() as u32, ..args.place()? };
-        let may_restart_reader = args.max_restarts > 0 && place.first_rank == 0;
+        let place = args.place()?;
+        let may_restart = args.max_restarts > 0 || place.is_partial();
+        let logbook = may_restart.then(Logbook::new).transpose();
+        let may_restart_reader = may_restart && place.first_rank == 0;
         let input = if may_restart_reader { Input::for_restarts() } else { Ok(Input::Inherited) };
         Ok(Job {
             args,
             place,
-            ranks,
-            standby,
-            has_lapsed: false,
-            absorber: None,
+            ranks: (place.first_rank..).take(if args.spare { 0 } else { args.ranks as usize }).collect(),
+            standby: None,
+            starts: HashMap::new(),
             input: input.context("cannot keep the input for a restart")?,
             machine,
             output,
@@ -197,7 +159,8 @@ impl<'a> Job<'a> {
             ends: VecDeque::new(),
             headless: Vec::new(),
             strays: HashSet::new(),
-            superseded: superseded.context("cannot make a file in memory")?,
+            superseded: Vec::new(),
+            logbook: logbook.context("cannot make a file in memory")?,
             is_asked_to_stop: false,
             phase: Phase::Running,
             deadline: None,
@@ -209,20 +172,25 @@ impl<'a> Job<'a> {
     /// Returns the job's exit code. Whoever is still alive then is for the caller to kill.
     fn run(&mut self, signals: &Receiver<i32>, launcher_lives: impl Fn() -> bool) -> u8 {
         const KILLED: u8 = 128 + Signal::KILL.as_raw() as u8;
-        for rank in self.ranks.clone() {
-            if !launcher_lives() || !self.start(Incarnation { rank, restarts: 0 }) {
+        if !self.begin(&launcher_lives) {
+            return self.code.unwrap_or(KILLED);
+        }
+        while launcher_lives() {
+            if !self.follow_job(&launcher_lives) {
                 return self.code.unwrap_or(KILLED);
             }
-        }
-        while self.has_groups() && launcher_lives() {
+            let is_waiting =
+                self.phase == Phase::Running && self.standby.as_ref().is_some_and(Standby::is_waiting);
+            if !self.has_groups() && !is_waiting {
+                break;
+            }
             let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
             let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
-            if !self.may_go_on() {
-                return KILLED;
-            }
-            self.absorb();
-            let turn =
-                if self.standby.is_some() || self.absorber.is_some() { standby::TURN } else { Duration::MAX };
+            let turn = if self.standby.as_ref().is_some_and(Standby::is_active) {
+                standby::TURN
+            } else {
+                Duration::MAX
+            };
             match signals.recv_timeout(patience.min(turn)).ok() {
                 Some(SIGCHLD) => self.reap(),
                 // A second Ctrl-C does not wait.
@@ -262,40 +230,115 @@ impl<'a> Job<'a> {
                 thread::sleep(Duration::from_millis(5));
             }
         }
-        self.code.unwrap_or(0)
+        // An absorbed rank that has moved on says nothing of this machine.
+        let superseded = self.superseded.iter().find(|(rank, code)| *code != 0 && self.ranks.contains(rank));
+        self.code.or(superseded.map(|it| it.1)).unwrap_or(0)
     }
 
-    /// A spare's ranks must not join once its lease is over: the job may count on the old ones' blocks again.
-    fn may_go_on(&mut self) -> bool {
-        let has_lapsed = self.standby.as_mut().is_some_and(|standby| !standby.renew());
-        self.standby.take_if(|_| self.superseded.as_ref().is_some_and(Superseded::has_joined));
-        if has_lapsed && self.standby.is_some() {
-            self.output.note(format_args!("{LAPSED}"));
-            self.has_lapsed = self.phase == Phase::Running;
-            return false;
+    /// Starts the ranks, unless the job may have a say in that. Returns whether the launcher goes on.
+    fn begin(&mut self, launcher_lives: impl Fn() -> bool) -> bool {
+        let own = || self.ranks.iter().map(|&rank| (Rank(rank), self.host_of(rank))).collect();
+        match self
+            .place
+            .is_partial()
+            .then(|| Standby::new(self.args, self.output, self.machine.clone(), own()))
+        {
+            Some(Ok(standby)) => self.standby = Some(standby),
+            Some(Err(error)) if self.args.spare || self.args.absorb => return self.give_up(&error),
+            // The ranks will say what is wrong with the settings, unless their program sets them itself.
+            Some(Err(_)) | None => return self.start_all(&self.ranks.clone(), launcher_lives),
         }
         true
     }
 
-    fn absorb(&mut self) {
-        let takes_more = self.phase == Phase::Running && self.ends.is_empty();
-        match self.absorber.as_mut().and_then(|it| it.poll(self.output, takes_more)) {
-            Some(Change::Start(ranks)) => {
-                let have_started =
-                    ranks.into_iter().all(|rank| self.start(Incarnation { rank, restarts: 0 }));
-                if !have_started {
-                    self.enter(Phase::Grace, self.args.grace);
+    fn give_up(&mut self, error: &anyhow::Error) -> bool {
+        self.output.note(format_args!("{error:#}"));
+        self.code.get_or_insert(1);
+        false
+    }
+
+    fn start_all(&mut self, ranks: &[u32], launcher_lives: impl Fn() -> bool) -> bool {
+        ranks.iter().all(|&rank| launcher_lives() && self.start(Incarnation { rank, restarts: 0 }))
+    }
+
+    /// Starts and kills ranks as the job has it. Returns whether the launcher goes on.
+    fn follow_job(&mut self, launcher_lives: impl Fn() -> bool) -> bool {
+        loop {
+            self.read_logbook();
+            let is_running = self.phase == Phase::Running;
+            let Some(standby) = &mut self.standby else { return true };
+            match standby.poll(is_running && self.ends.is_empty()) {
+                Ok(None) => return true,
+                Ok(Some(Change::Kill(ranks))) => self.kill(&ranks),
+                Ok(Some(Change::Start(ranks))) => {
+                    if is_running && !self.take(&ranks, &launcher_lives) {
+                        return false;
+                    }
                 }
+                Err(error) => return self.give_up(&error),
             }
-            Some(Change::Kill(ranks)) => {
-                self.output.note(format_args!("{LAPSED}"));
-                self.ends.retain(|end| !ranks.contains(&end.incarnation.rank));
-                let lapsed = self.alive.extract_if(|_, it| ranks.contains(&it.rank));
-                lapsed.for_each(|(group, _)| _ = kill_process_group(group, Signal::KILL));
-                ranks.into_iter().for_each(|rank| self.kill_strays_of(rank));
-            }
-            None => {}
         }
+    }
+
+    /// Returns whether the launcher goes on. One that has other ranks does so even if the program can't start for these.
+    fn take(&mut self, taken: &[Rank], launcher_lives: impl Fn() -> bool) -> bool {
+        // A process that has been superseded ends only at its next call.
+        self.kill(&Vec::from_iter(taken.iter().copied().filter(|it| self.starts.contains_key(&it.0))));
+        let (ranks, had_ranks) = (Vec::from_iter(taken.iter().map(|it| it.0)), self.has_groups());
+        if self.args.spare && !had_ranks {
+            self.place = Place { first_rank: ranks[0], ranks: ranks.len() as u32, ..self.place };
+            self.ranks.clone_from(&ranks);
+        }
+        if let Some((logbook, standby)) = self.logbook.as_ref().zip(self.standby.as_ref())
+            && !standby.voters().is_empty()
+            && let Err(error) = logbook.tell_voters(standby.voters())
+        {
+            self.output
+                .note(format_args!("cannot name the voters to the ranks, which will need a seed: {error}"));
+        }
+        let code = self.code;
+        self.start_all(&ranks, launcher_lives) || {
+            let goes_on = had_ranks && self.give_back(ranks[0]);
+            self.code = if goes_on { code } else { self.code };
+            goes_on
+        }
+    }
+
+    fn kill(&mut self, ranks: &[Rank]) {
+        let ended =
+            self.ends.iter().filter(|end| ranks.contains(&Rank(end.incarnation.rank))).map(|end| end.pid);
+        let alive = self.alive.extract_if(|_, it| ranks.contains(&Rank(it.rank))).map(|(group, _)| group);
+        ended.chain(alive).for_each(|group| _ = kill_process_group(group, Signal::KILL));
+        self.ends.retain(|end| !ranks.contains(&Rank(end.incarnation.rank)));
+        ranks.iter().for_each(|rank| self.kill_strays_of(rank.0));
+    }
+
+    /// Returns whether `rank` was taken over and had not joined, so that the job can do without it.
+    fn give_back(&mut self, rank: u32) -> bool {
+        let Some(share) = self.standby.as_mut().and_then(|it| it.give_back(Rank(rank))) else { return false };
+        self.output.note(format_args!(
+            "rank {rank} could not join, so this machine gives back {}",
+            name_ranks(&share)
+        ));
+        self.kill(&share);
+        true
+    }
+
+    fn read_logbook(&mut self) {
+        for note in self.logbook.iter_mut().flat_map(|it| it.read().unwrap_or_default()) {
+            if let Note::Superseded(rank) = note {
+                self.superseded.push((rank.0, 0));
+            }
+            if let Some(standby) = &mut self.standby {
+                standby.note(note);
+            }
+        }
+    }
+
+    fn host_of(&self, rank: u32) -> String {
+        let local = self.ranks.partition_point(|&lower| lower < rank).min(self.ranks.len() - 1) as u32;
+        let pretend = |hosts| self.place.pretend_host(&self.machine, hosts, local);
+        self.args.hosts.map_or_else(|| self.machine.clone(), pretend)
     }
 
     /// Under `timeout`, a script's program is not in the group of its rank.
@@ -303,10 +346,6 @@ impl<'a> Job<'a> {
         let launch = env::var_os(LAUNCH).unwrap_or_default();
         let launch = [LAUNCH.as_bytes(), b"=", launch.as_encoded_bytes()].concat();
         process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &launch, &self.groups().collect());
-    }
-
-    fn list_of(&self, rank: u32) -> Option<&Superseded> {
-        self.absorber.as_ref().and_then(|it| it.list_of(rank)).or(self.superseded.as_ref())
     }
 
     /// The process groups of the ranks that are not done with.
@@ -354,6 +393,7 @@ impl<'a> Job<'a> {
             Some(_) if caught == SIGXFSZ || (ENDING.contains(&caught) && self.is_asked_to_stop) => {}
             Some(signal) if ENDING.contains(&caught) => {
                 self.is_asked_to_stop = true;
+                self.code = self.code.or((!self.has_groups()).then_some(128 + caught as u8));
                 self.failures = MAX_FAILURES_NAMED; // The user knows why they end.
                 self.ask_to_end(signal, self.args.grace);
             }
@@ -372,15 +412,22 @@ impl<'a> Job<'a> {
             // If the rank was a wrapper script, its program must not live on as the rank.
             let _ = kill_process_group(pid, Signal::KILL);
         }
-        // A rank that ends well may do so long before the others.
-        if status.success() {
+        let (code, limit) = (process::exit_code(status), self.args.max_restarts);
+        self.read_logbook();
+        // A restart would shut out its replacement in turn. The job has the rank, so the others go on.
+        if let Some(superseded) = self.superseded.iter_mut().find(|it| it.0 == rank) {
+            superseded.1 = code;
+            self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
+            if self.give_back(rank) {
+                self.superseded.retain(|it| it.0 != rank);
+            } else if let Some(standby) = &mut self.standby {
+                standby.note_superseded(Rank(rank));
+            }
             return;
         }
-        let (code, limit) = (process::exit_code(status), self.args.max_restarts);
-        // A restart would shut out its replacement in turn. The job has the rank, so the others go on.
-        if self.list_of(rank).is_some_and(|list| list.has(rank, restarts)) {
-            self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
-            self.code.get_or_insert(code);
+        // A rank that ends well may do so long before the others.
+        if status.success() {
+            self.give_back(rank);
             return;
         }
         let restartable = self.phase == Phase::Running
@@ -399,6 +446,9 @@ impl<'a> Job<'a> {
             self.output.note(format_args!("rank {rank} ended with {status}{spent}"));
             self.failures += 1;
         }
+        if self.phase == Phase::Running && self.give_back(rank) {
+            return;
+        }
         self.code.get_or_insert(code);
         if self.phase == Phase::Running {
             self.enter(Phase::Grace, self.args.grace);
@@ -408,8 +458,10 @@ impl<'a> Job<'a> {
     /// Returns whether the rank started.
     fn start(&mut self, incarnation: Incarnation) -> bool {
         let rank = incarnation.rank;
+        let restarts = *self.starts.entry(rank).and_modify(|count| *count += 1).or_insert(1) - 1;
+        self.superseded.retain(|it| it.0 != rank);
         let input = if rank == 0 { self.input.open() } else { Ok(Stdio::null()) };
-        match input.and_then(|input| self.command(incarnation).stdin(input).spawn()) {
+        match input.and_then(|input| self.command(Incarnation { rank, restarts }).stdin(input).spawn()) {
             Ok(mut child) => {
                 if let Some((out, err)) = child.stdout.take().zip(child.stderr.take()) {
                     let label = format!("[{rank:>0$}] ", (self.place.size - 1).to_string().len());
@@ -434,11 +486,10 @@ impl<'a> Job<'a> {
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
-        command.envs(self.list_of(rank).map(Superseded::variable));
-        let local = self.ranks.partition_point(|&lower| lower < rank).min(self.ranks.len() - 1) as u32;
-        if let Some(hosts) = self.args.hosts {
-            command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
-        }
+        command
+            .env_remove(Logbook::VARIABLE)
+            .envs(self.logbook.iter().map(|it| (Logbook::VARIABLE, it.path())));
+        command.envs(self.args.hosts.map(|_| ("COSCATTER_HOST", self.host_of(rank))));
         if !self.args.no_labels {
             command.stdout(Stdio::piped()).stderr(Stdio::piped());
         }

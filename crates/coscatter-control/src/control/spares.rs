@@ -1,7 +1,7 @@
 //! This rank's part in a takeover by a spare.
 
 use super::{Control, Output};
-use crate::vacancies::{Draining, Offer, Purpose, Reply, Vacancies};
+use crate::vacancies::{Draining, Offer, Reply, Vacancies};
 use coscatter_base::{BlockId, Malformed, Rank, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
@@ -12,24 +12,26 @@ impl Control {
         self.directory.contacts = contacts;
     }
 
-    pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer) -> Reply {
-        if let (Purpose::Drain(..), Some(coordinator)) = (&offer.purpose, &self.coordinator) {
-            self.vacancies
-                .drained(coordinator)
-                .for_each(|old| self.directory.tell_of_successor(mail.now, old));
-        }
+    /// Once all ranks have caught up in this epoch, `has_loss` says whether any kept block is on no disk.
+    pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer, has_loss: Option<bool>) -> Reply {
         if let Some(coordinator) = &self.coordinator {
-            self.vacancies.ask_restarted(mail, coordinator, &mut self.directory, offer.spare);
+            self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
         }
-        self.vacancies.offer(mail, &self.settings, self.coordinator.as_ref(), offer)
+        self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss)
     }
 
-    /// Answers the membership check, unless it has only some of the ranks that a spare is starting.
+    /// An epoch has begun. The processes that a move has replaced would see only silence, so the voters tell them.
+    pub fn end_moves(&mut self, now: Time) {
+        let Some(coordinator) = &self.coordinator else { return };
+        for old in self.vacancies.begin_epoch(&coordinator.roster) {
+            self.directory.tell_of_successor(now, &old);
+        }
+    }
+
+    /// Answers the membership check, unless it has only some of the ranks of a move.
     pub(super) fn answer_roll(&mut self, now: Time) {
         let Some(attempt) = &mut self.attempt else { return };
-        let present = self.coordinator.as_ref().map(|it| &it.roster);
-        attempt.awaits_spare =
-            present.is_some_and(|it| self.vacancies.splits_a_lease(now, it, &attempt.roster));
+        attempt.awaits_spare = self.vacancies.splits_a_move(now, &attempt.roster);
         self.out.extend((!attempt.awaits_spare).then_some(Output::ReportState));
     }
 
@@ -46,15 +48,13 @@ impl Control {
     pub fn wants_checkpoint(&mut self, mail: &Mail) -> bool {
         self.vacancies.expect_checkpoints();
         self.coordinator.as_ref().is_some_and(|it| {
-            self.vacancies.draining(mail, it).iter().any(|(_, stage)| *stage == Draining::AwaitsCheckpoint)
+            self.vacancies.draining(mail.now, it).any(|(.., stage)| stage == Draining::AwaitsCheckpoint)
         })
     }
 
     /// Whether a drained host's ranks are moving, so that any round that began now would have to be repeated.
     pub fn holds_calls(&self, mail: &Mail) -> bool {
-        self.coordinator
-            .as_ref()
-            .is_some_and(|it| self.vacancies.draining(mail, it).iter().any(|(_, stage)| stage.is_moving()))
+        self.coordinator.as_ref().is_some_and(|it| self.vacancies.holds_calls(mail.now, it))
     }
 
     /// `is_settled` says whether this rank has a block on its disk, or knows that nobody has.

@@ -1,108 +1,37 @@
-//! Hosts that the user wants the job to leave. A voter counts such a host as missed, so it is taken over like a lost one.
+//! Hosts that the user wants the job to leave.
 //!
 //! The leader first has the program take a checkpoint, and then it starts no round, so that no step is repeated. The old
-//! processes run until their successors shut them out. A drain lasts while it is asked for again and again, or while
-//! some of its ranks are leased: from then on it can't be called off.
+//! processes run until their successors shut them out. Only its command keeps a drain alive, and only while the host has
+//! a process that it had when the command last spoke. A move that has been granted goes on by its own lease.
 
+use super::leases::Leases;
+use super::offer::{Draining, Move, Process};
 use super::takers::Takers;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{MemberInfo, Rank, Round, Time};
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use coscatter_base::{Rank, Round, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const LIFE: Duration = Duration::from_secs(5);
 
-/// How a drain stands.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Draining {
-    /// No rank runs on a host of that name.
-    NoRanks,
-    /// The other hosts have no majority of the voters, so the job could not go on.
-    NeedsItsVoters,
-    /// Nobody has offered room for its ranks.
-    AwaitsSpare,
-    /// The program has yet to take a checkpoint.
-    AwaitsCheckpoint,
-    /// Its ranks are being started elsewhere.
-    Moving,
-    /// An epoch has begun with only the quickest absorbers' shares, since the old processes still answer.
-    PartlyMoved,
-}
-
-/// The user wants the job to leave a host.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DrainRequest {
-    /// The host's name.
-    pub host: String,
-    /// It waits for no checkpoint.
-    pub at_once: bool,
-    /// Some voter has answered [`Draining::PartlyMoved`], which the voters of the new epoch can't know.
-    pub is_partly_moved: bool,
-}
-
-impl Draining {
-    pub(crate) fn is_moving(self) -> bool {
-        matches!(self, Draining::Moving | Draining::PartlyMoved)
-    }
-}
-
-struct Drain {
-    is_partly_moved: bool,
-    /// The processes that the host had when it began.
-    members: Vec<MemberInfo>,
+pub(super) struct Drain {
+    members: Vec<Process>,
     /// The round after which a checkpoint must come, if one must.
     checkpoint_after: Option<Round>,
+    has_failed: bool,
     until: Time,
-    leased_until: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Drains {
-    by_host: BTreeMap<String, Drain>,
+    by_command: BTreeMap<u64, Drain>,
     /// This rank's caller has asked whether to take a checkpoint, so it takes them.
     pub has_caller_asked: bool,
 }
 
-fn members_on<'a>(coordinator: &'a Coordinator, host: &'a str) -> impl Iterator<Item = &'a MemberInfo> {
-    coordinator.roster.member_infos().iter().filter(move |it| it.host.name == host)
-}
-
 impl Drain {
-    fn is_on(&self, now: Time, coordinator: &Coordinator) -> bool {
-        let has_stayed =
-            |old: &MemberInfo| coordinator.roster.member_infos()[old.rank.index()].store == old.store;
-        now < self.until || (now < self.leased_until && self.members.iter().any(has_stayed))
-    }
-
-    /// The host's ranks, and how it stands as the leader sees it.
-    fn stage(
-        &self,
-        host: &str,
-        now: Time,
-        coordinator: &Coordinator,
-        takers: &Takers,
-    ) -> (Vec<Rank>, Draining) {
-        let (ranks, commit_state) =
-            (Vec::from_iter(members_on(coordinator, host).map(|it| it.rank)), &coordinator.commit_state);
-        let checkpoint =
-            commit_state.checkpoint().map(|it| it.round).filter(|&it| it == commit_state.last_commit());
-        let voters = &coordinator.epoch_config.epoch.voters;
-
-        let stage = if ranks.is_empty() {
-            Draining::NoRanks
-        } else if self.is_partly_moved || ranks.len() < self.members.len() {
-            Draining::PartlyMoved
-        } else if 2 * voters.iter().filter(|(voter, _)| ranks.contains(voter)).count() >= voters.len() {
-            Draining::NeedsItsVoters
-        } else if !takers.have_room_for(now, &ranks) {
-            Draining::AwaitsSpare
-        } else if self.checkpoint_after.is_some_and(|after| checkpoint <= Some(after)) {
-            Draining::AwaitsCheckpoint
-        } else {
-            Draining::Moving
-        };
-        (ranks, stage)
+    fn ranks(&self, coordinator: &Coordinator) -> Vec<Rank> {
+        self.members.iter().filter(|it| it.is_on(&coordinator.roster)).map(Process::rank).collect()
     }
 }
 
@@ -111,43 +40,67 @@ impl Drains {
         &mut self,
         now: Time,
         coordinator: &Coordinator,
-        takers: &Takers,
-        request: &DrainRequest,
-    ) -> Draining {
-        self.by_host.retain(|_, it| it.is_on(now, coordinator) && !it.members.is_empty());
-        let DrainRequest { ref host, at_once, is_partly_moved } = *request;
+        command: u64,
+        (host, at_once): (&str, bool),
+    ) {
+        self.by_command.retain(|_, it| now < it.until);
+        let on_host = coordinator.roster.member_infos().iter().filter(|it| it.host.name == host);
         let has_checkpoints = self.has_caller_asked || coordinator.commit_state.checkpoint().is_some();
-        let drain = self.by_host.entry(host.to_owned()).or_insert_with(|| Drain {
-            members: members_on(coordinator, host).cloned().collect(),
-            checkpoint_after: None,
-            is_partly_moved,
-            until: now,
-            leased_until: now,
-        });
-        drain.is_partly_moved = is_partly_moved;
-        let after = drain.checkpoint_after.unwrap_or(coordinator.commit_state.decided());
-        (drain.checkpoint_after, drain.until) = ((has_checkpoints && !at_once).then_some(after), now + LIFE);
-        drain.stage(host, now, coordinator, takers).1
+        let known = self.by_command.get(&command);
+        let after = known.and_then(|it| it.checkpoint_after).unwrap_or(coordinator.commit_state.decided());
+        let drain = Drain {
+            members: on_host.map(|it| Process::Member(it.rank, it.incarnation)).collect(),
+            checkpoint_after: (has_checkpoints && !at_once).then_some(after),
+            has_failed: known.is_some_and(|it| it.has_failed),
+            until: now + LIFE,
+        };
+        self.by_command.insert(command, drain);
     }
 
-    pub fn note_lease(&mut self, now: Time, coordinator: &Coordinator, ranks: &[Rank], until: Time) {
-        for drain in self.by_host.values_mut() {
-            if drain.is_on(now, coordinator) && drain.members.iter().any(|it| ranks.contains(&it.rank)) {
-                drain.leased_until = until;
-            }
+    /// The program could not start for a share of this move. Another try would only hold the job up again.
+    pub fn fail(&mut self, failed: &Move) {
+        for drain in self.by_command.values_mut() {
+            drain.has_failed |= drain.members.iter().any(|it| failed.ranks().any(|rank| rank == it.rank()));
         }
     }
 
-    /// The ranks of each host that is being drained, and its stage.
-    pub fn hosts(&self, now: Time, coordinator: &Coordinator, takers: &Takers) -> Vec<(Vec<Rank>, Draining)> {
-        let asked = self.by_host.iter().filter(|(_, it)| it.is_on(now, coordinator));
-        let stages = asked.map(|(host, it)| it.stage(host, now, coordinator, takers));
-        stages.filter(|(_, stage)| !matches!(stage, Draining::NoRanks | Draining::NeedsItsVoters)).collect()
+    fn live(&self, now: Time) -> impl Iterator<Item = (&u64, &Drain)> {
+        self.by_command.iter().filter(move |(_, it)| now < it.until)
     }
 
-    /// The processes of drained hosts whose ranks have other ones now.
-    pub fn replaced<'a>(&'a self, coordinator: &'a Coordinator) -> impl Iterator<Item = &'a MemberInfo> {
-        let members = self.by_host.values().flat_map(|it| &it.members);
-        members.filter(|old| coordinator.roster.member_infos()[old.rank.index()].host != old.host)
+    /// The ranks of all hosts that are to be left.
+    pub fn ranks(&self, now: Time, coordinator: &Coordinator) -> BTreeSet<Rank> {
+        self.live(now).flat_map(|(_, it)| it.ranks(coordinator)).collect()
+    }
+
+    /// Each drain's command, its host's ranks, and how it stands. Only the leader hears of takers.
+    pub fn stages(
+        &self,
+        now: Time,
+        coordinator: &Coordinator,
+        (takers, leases): (&Takers, &Leases),
+    ) -> impl Iterator<Item = (u64, Vec<Rank>, Draining)> {
+        let (voters, commit_state) = (&coordinator.epoch_config.epoch.voters, &coordinator.commit_state);
+        self.live(now).map(move |(&command, drain)| {
+            let checkpoint =
+                commit_state.checkpoint().map(|it| it.round).filter(|&it| it == commit_state.last_commit());
+            let ranks = drain.ranks(coordinator);
+            let stage = if ranks.is_empty() {
+                Draining::NoRanks(None)
+            } else if drain.has_failed {
+                Draining::Failed
+            } else if leases.drained(now).any(|it| ranks.contains(&it)) {
+                Draining::Moving
+            } else if 2 * voters.iter().filter(|(voter, _)| ranks.contains(voter)).count() >= voters.len() {
+                Draining::NeedsItsVoters
+            } else if !takers.have_room_for(now, ranks.len(), &self.ranks(now, coordinator)) {
+                Draining::AwaitsSpare
+            } else if drain.checkpoint_after.is_some_and(|after| checkpoint <= Some(after)) {
+                Draining::AwaitsCheckpoint
+            } else {
+                Draining::Moving
+            };
+            (command, ranks, stage)
+        })
     }
 }

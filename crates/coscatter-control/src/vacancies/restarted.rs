@@ -2,7 +2,8 @@
 //!
 //! Only rank 0 calls the roll, so no channel leads to them. The seeds know where they are, and they are asked by post.
 
-use super::{Message, Vacancies, holds};
+use super::Vacancies;
+use super::poll::{Message, holds};
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Directory;
 use coscatter_base::codec::{decode, encode};
@@ -13,34 +14,31 @@ use std::time::Duration;
 const POST_GAP: Duration = Duration::from_millis(250);
 
 impl Vacancies {
-    /// Repeats by post what the poll for this `spare` has asked in vain.
-    pub fn ask_restarted(
-        &mut self,
-        mail: &Mail,
-        coordinator: &Coordinator,
-        directory: &mut Directory,
-        spare: u64,
-    ) {
-        let Some(poll) = self.polls.get_mut(&spare).filter(|it| !it.unheld.is_empty()) else { return };
-        if mail.now < poll.began + POST_GAP * (poll.posts + 1) || !mail.channels.suspects().contains(&Rank(0))
-        {
+    /// Repeats by post what the polls have asked in vain.
+    pub fn ask_restarted(&mut self, mail: &Mail, coordinator: &Coordinator, directory: &mut Directory) {
+        if !mail.channels.suspects().contains(&Rank(0)) {
             return;
         }
-        if poll.posts == 0 {
-            directory.ask_seeds(mail.now);
-        }
-        poll.posts += 1;
-        for (holder, question) in poll.questions(coordinator) {
-            if let Some(newcomer) = directory.newcomer(holder).cloned() {
-                directory.post_poll(&newcomer, encode(&(spare, poll.number, question)));
+        for poll in self.polls.values_mut().filter(|it| !it.unheld.is_empty() && !it.is_over(mail.now)) {
+            if mail.now < poll.began + POST_GAP * (poll.posts + 1) {
+                continue;
+            }
+            if poll.posts == 0 {
+                directory.ask_seeds(mail.now);
+            }
+            poll.posts += 1;
+            for (holder, question) in poll.questions(coordinator) {
+                if let Some(newcomer) = directory.newcomer(holder).cloned() {
+                    directory.post_poll(&newcomer, encode(&(poll.of.id, poll.number, question)));
+                }
             }
         }
     }
 
     /// The answer to a post, if that is a question.
     pub fn answer_post(bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) -> Option<Vec<u8>> {
-        let (spare, number, message): (u64, u64, Message) = decode(bytes).ok()?;
+        let (id, number, message): (u64, u64, Message) = decode(bytes).ok()?;
         let Message::Ask(owners, blocks) = message else { return None };
-        Some(encode(&(spare, number, holds(owners, &blocks, is_settled))))
+        Some(encode(&(id, number, holds(owners, &blocks, is_settled))))
     }
 }

@@ -1,11 +1,11 @@
-//! The machines that have offered to take ranks, as the leader has heard them, and how absorbers share a lost host.
+//! The machines that have offered to take ranks, as the leader has heard them, and who gets which.
 //!
 //! An *absorber* has ranks of its own, which more would slow down. So it waits a moment, in which a spare can come first
-//! and the other absorbers can be heard. Then those with the fewest ranks take equal shares.
-//! No share can join until all are taken. So a machine that has one offers again, in case the others lack the room.
+//! and the other absorbers can be heard. Then each rank goes to the one that has the fewest.
 
-use super::{MAX_SPARES, Offer, Purpose, Verdict};
-use coscatter_base::{Rank, Time, Topology};
+use super::leases::MAX_MOVES;
+use super::offer::{Move, Offer, Purpose};
+use coscatter_base::{Rank, Roster, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,12 +13,17 @@ use std::time::Duration;
 const HEAD_START: Duration = Duration::from_millis(250);
 const OFFER_LIFE: Duration = Duration::from_secs(3);
 
+enum Kind {
+    /// With room for so many more ranks.
+    Spare(usize),
+    /// With a rank of its own.
+    Absorber(Rank),
+}
+
 struct Taker {
-    room: usize,
-    /// A rank of its own.
-    own: Option<Rank>,
-    /// A rank that it has been granted.
-    taken: Option<Rank>,
+    kind: Kind,
+    /// It gets no share after the first of these times, and is forgotten at the second.
+    fresh_until: Time,
     until: Time,
     /// When its wait for the present vacancy ends.
     turn_at: Option<Time>,
@@ -27,67 +32,91 @@ struct Taker {
 #[derive(Default)]
 pub(super) struct Takers(BTreeMap<u64, Taker>);
 
-impl Offer {
-    /// How often it is made to a job of `size`. Every host may be an absorber, so in a large job those speak less often.
-    pub fn gap(&self, size: usize) -> Duration {
-        let hosts =
-            if matches!(self.purpose, Purpose::Absorb(_)) { size as u32 / self.room.max(1) } else { 0 };
-        Duration::from_millis(250).max(Duration::from_millis(4) * hosts)
-    }
-}
-
 impl Takers {
-    pub fn hear(&mut self, now: Time, offer: &Offer, size: usize) {
+    pub fn hear(&mut self, now: Time, offer: &Offer, roster: &Roster) {
         self.0.retain(|_, taker| now < taker.until);
-        let own = if let Purpose::Absorb(own) = offer.purpose { Some(own) } else { None };
-        let turn_at = self.0.remove(&offer.spare).and_then(|known| known.turn_at);
-        if self.0.len() < size + MAX_SPARES && own.is_none_or(|own| own.index() < size) {
-            let taken = offer.taken.as_ref().and_then(|it| it.ranks.first().copied());
-            let until = now + 2 * offer.gap(size) + OFFER_LIFE;
-            self.0.insert(offer.spare, Taker { room: offer.room as usize, own, taken, until, turn_at });
-        }
-    }
-
-    /// Whether one spare, or the absorbers together, could take the `ranks` of a host.
-    pub fn have_room_for(&self, now: Time, ranks: &[Rank]) -> bool {
-        let is_free = |it: &&Taker| now < it.until && it.taken.is_none_or(|taken| ranks.contains(&taken));
-        let free = || self.0.values().filter(is_free);
-        let absorbers = free().filter(|it| it.own.is_some_and(|own| !ranks.contains(&own)));
-        absorbers.map(|it| it.room).sum::<usize>() >= ranks.len()
-            || free().any(|it| it.own.is_none() && it.room >= ranks.len())
-    }
-
-    /// How many of the `vacant` ranks the absorber with this `offer` takes. The `gone` ranks, and the `busy` takers, take none.
-    pub fn share(
-        &mut self,
-        (now, topology): (Time, &Topology),
-        offer: &Offer,
-        vacant: usize,
-        (gone, busy): (&[Rank], &BTreeSet<u64>),
-    ) -> Result<usize, Verdict> {
-        let turn_at = &mut self.0.get_mut(&offer.spare).ok_or(Verdict::NoVacancy)?.turn_at;
-        *turn_at = (vacant > 0).then(|| turn_at.unwrap_or(now + 2 * offer.gap(topology.size()) + HEAD_START));
-        if turn_at.is_none_or(|at| now < at) {
-            return Ok(0);
-        }
-        let (idle, starting): (Vec<_>, Vec<_>) =
-            self.0.iter().partition(|(name, it)| it.taken.is_none() && !busy.contains(name));
-        let starting = BTreeSet::from_iter(starting.iter().filter_map(|(_, it)| it.own));
-        let but_for = |left_out: &BTreeSet<Rank>| {
-            Vec::from_iter(idle.iter().filter_map(|&(&name, it)| {
-                let own = it.own.filter(|own| !gone.contains(own) && !left_out.contains(own))?;
-                Some((topology.members(topology.host(own)).len(), name, it.room))
-            }))
+        let turn_at = self.0.remove(&offer.taker).and_then(|known| known.turn_at);
+        let kind = match &offer.purpose {
+            Purpose::Spare => {
+                let taken = offer.taken.iter().flat_map(|it| it.share(offer.taker)).count();
+                Kind::Spare((offer.room as usize).saturating_sub(taken))
+            }
+            Purpose::Absorb(own) if own.is_on(roster) => Kind::Absorber(own.rank()),
+            _ => return,
         };
-        let has_room = |them: &Vec<(_, _, usize)>| them.iter().map(|it| it.2).sum::<usize>() >= vacant;
-        let mut idle = Some(but_for(&starting)).filter(has_room).unwrap_or_else(|| but_for(&BTreeSet::new()));
-        idle.sort_unstable();
-        let Some(place) = idle.iter().position(|it| it.1 == offer.spare) else { return Ok(0) };
-        let (room, all_room) = (offer.room as usize, idle.iter().map(|it| it.2).sum::<usize>());
-        if all_room < vacant {
-            return Err(Verdict::NoRoom(vacant as u32));
+        let size = roster.topology().size();
+        if self.0.len() < size + MAX_MOVES {
+            let [fresh_until, until] = [HEAD_START, OFFER_LIFE].map(|it| now + 2 * offer.gap(size) + it);
+            self.0.insert(offer.taker, Taker { kind, fresh_until, until, turn_at });
         }
-        let even = if place < vacant { vacant.div_ceil(idle.len()) } else { 0 };
-        Ok(even.max(vacant.saturating_sub(all_room - room)).min(room))
+    }
+
+    fn spares(&self, now: Time) -> impl Iterator<Item = (u64, usize)> {
+        self.0.iter().filter_map(move |(&name, it)| match it.kind {
+            Kind::Spare(room) if now < it.until => Some((name, room)),
+            _ => None,
+        })
+    }
+
+    /// Whether a spare could take so many `ranks`, or an absorber that has none of the `leaving` ones.
+    pub fn have_room_for(&self, now: Time, ranks: usize, leaving: &BTreeSet<Rank>) -> bool {
+        let absorbs = |it: &Taker| matches!(it.kind, Kind::Absorber(own) if !leaving.contains(&own));
+        self.spares(now).any(|(_, room)| room >= ranks)
+            || self.0.values().any(|it| now < it.until && absorbs(it))
+    }
+
+    /// The ranks that the spare of this `name` takes of the vacant `hosts`, or the number for which it lacks the room.
+    ///
+    /// It takes one machine, which can count as several hosts. It takes more if no other spare could.
+    pub fn for_spare(
+        &self,
+        now: Time,
+        roster: &Roster,
+        name: u64,
+        hosts: Vec<Vec<Rank>>,
+    ) -> Result<Vec<Rank>, u32> {
+        let room = self.spares(now).find(|it| it.0 == name).map_or(0, |it| it.1);
+        let machine = |ranks: &[Rank]| ranks.first().map(|it| &roster.member_infos()[it.index()].host.name);
+        let (mut ranks, mut too_many) = (Vec::new(), None);
+        for members in hosts {
+            let has_other_spare = self.spares(now).any(|it| it.0 != name && it.1 >= members.len());
+            if ranks.len() + members.len() > room {
+                too_many = Some(members.len() as u32);
+            } else if ranks.is_empty() || machine(&ranks) == machine(&members) || !has_other_spare {
+                ranks.extend(members);
+            }
+        }
+        too_many.filter(|_| ranks.is_empty() && room > 0).map_or(Ok(ranks), Err)
+    }
+
+    /// Whether the absorber with this `offer` has waited long enough, if there `is_vacancy`.
+    pub fn has_turn(&mut self, now: Time, offer: &Offer, size: usize, is_vacancy: bool) -> bool {
+        let Some(Taker { turn_at, .. }) = self.0.get_mut(&offer.taker) else { return false };
+        *turn_at = is_vacancy.then(|| turn_at.unwrap_or(now + 2 * offer.gap(size) + HEAD_START));
+        turn_at.is_some_and(|at| now >= at)
+    }
+
+    /// An absorber for each of the `ranks`, but none with a `leaving` rank. Their shares of the other `moves` count as theirs.
+    pub fn deal(
+        &self,
+        (now, roster): (Time, &Roster),
+        ranks: &[Rank],
+        leaving: &BTreeSet<Rank>,
+        moves: &[&Move],
+    ) -> Option<Vec<(Rank, u64)>> {
+        let topology = roster.topology();
+        let mut loads = BTreeSet::from_iter(self.0.iter().filter_map(|(&name, it)| match it.kind {
+            Kind::Absorber(own) if now < it.fresh_until && !leaving.contains(&own) => {
+                let starting = moves.iter().flat_map(|it| it.share(name)).count();
+                Some((topology.members(topology.host(own)).len() + starting, name))
+            }
+            _ => None,
+        }));
+        let deal = |&rank| {
+            let (load, name) = loads.pop_first()?;
+            loads.insert((load + 1, name));
+            Some((rank, name))
+        };
+        ranks.iter().map(deal).collect()
     }
 }

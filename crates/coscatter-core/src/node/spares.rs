@@ -15,7 +15,8 @@ impl Node {
     pub fn answer_spare(&mut self, now: Time, offer: &Offer) -> Option<Reply> {
         (!self.stopped).then(|| {
             self.set_time(now);
-            self.control.answer_spare(&mut self.mail, offer)
+            let has_loss = self.results.has_loss().filter(|_| self.untold_epoch.is_none());
+            self.control.answer_spare(&mut self.mail, offer, has_loss)
         })
     }
 

@@ -1,14 +1,14 @@
 //! Asks the voters to leave a host, as `coscatter drain --now` does.
 
+use super::launcher::{Voters, holders, kept_blocks};
 use crate::job::Job;
 use anyhow::{Result, ensure};
 use coscatter_base::{Rank, Round};
-use coscatter_control::{DrainRequest, Draining, Offer, Purpose, Verdict};
-use std::net::SocketAddr;
+use coscatter_control::{Draining, Offer, Purpose, Verdict};
 
 pub(super) struct Drain {
     machine: usize,
-    request: DrainRequest,
+    offer: Offer,
     /// The command is ended as soon as ranks are granted.
     pub is_ended_early: bool,
     is_refused: bool,
@@ -18,13 +18,13 @@ pub(super) struct Drain {
 
 impl Drain {
     pub fn new(job: &Job, machine: usize, is_ended_early: bool) -> Drain {
-        let request =
-            DrainRequest { host: job.scenario.host_name(machine), at_once: true, is_partly_moved: false };
-        Drain { machine, request, is_ended_early, is_refused: false, granted_in: None }
+        let purpose = Purpose::Drain { host: job.scenario.host_name(machine), at_once: true };
+        let offer = Offer::new(job.agenda.now.as_nanos() as u64, 0, purpose);
+        Drain { machine, offer, is_ended_early, is_refused: false, granted_in: None }
     }
 
     /// True until the job has left the host, or has refused to. If it `is_held`, no round may begin once the ranks move.
-    pub fn run(&mut self, job: &mut Job, voters: &[SocketAddr], is_held: bool) -> Result<bool> {
+    pub fn run(&mut self, job: &mut Job, voters: &mut Voters, is_held: bool) -> Result<bool> {
         let ranks = || (0..job.scenario.size() as u32).map(Rank);
         let has_left = |rank| {
             let pid = job.newest(rank);
@@ -39,17 +39,23 @@ impl Drain {
             !is_held || self.granted_in.is_none_or(|open| last <= Some(open)),
             "promise 28: round {last:?} has committed on a host whose ranks were moving"
         );
-        for &voter in voters.iter().filter(|_| !(self.is_ended_early && self.granted_in.is_some())) {
-            let offer = Offer {
-                spare: u64::MAX,
-                room: 0,
-                taken: None,
-                purpose: Purpose::Drain(self.request.clone()),
-            };
-            let verdict = job.offer(self.machine, voter, &offer).map(|reply| reply.verdict);
-            self.request.is_partly_moved |= verdict == Some(Verdict::Draining(Draining::PartlyMoved));
-            self.is_refused |= verdict == Some(Verdict::Draining(Draining::NeedsItsVoters));
+        if !(self.is_ended_early && self.granted_in.is_some()) {
+            self.is_refused = self.ask(job, voters)?;
         }
         Ok(true)
+    }
+
+    /// Asks once. True if the command then exits.
+    pub fn ask(&self, job: &mut Job, voters: &mut Voters) -> Result<bool> {
+        let verdicts =
+            Vec::from_iter(voters.ask(job, self.machine, &self.offer).into_iter().map(|it| it.verdict));
+        let is_at = |stage| verdicts.contains(&Verdict::Draining(stage));
+        ensure!(!is_at(Draining::NoRanks(Some(true))), "promise 28: a drain has lost a block");
+        let has_succeeded = is_at(Draining::NoRanks(Some(false)));
+        if has_succeeded {
+            let short = kept_blocks(job).into_iter().find(|id| holders(job, id) < 2);
+            ensure!(short.is_none(), "promise 28: a drain has succeeded while {short:?} lacks a copy");
+        }
+        Ok(has_succeeded || is_at(Draining::NeedsItsVoters) || is_at(Draining::Failed))
     }
 }

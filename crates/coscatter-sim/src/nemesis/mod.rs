@@ -5,6 +5,8 @@ mod callers;
 mod crash_in_recovery;
 mod drain;
 mod faults;
+mod launcher;
+mod moves;
 mod partition;
 mod spares;
 mod victims;
@@ -94,6 +96,7 @@ pub struct Nemesis {
     /// The deaths that the next strike follows.
     chain: Chain,
     episode: Option<spares::Episode>,
+    story: Option<moves::Story>,
 }
 
 impl Nemesis {
@@ -128,6 +131,7 @@ impl Nemesis {
             impatient_at: None,
             chain: Chain::default(),
             episode: None,
+            story: None,
         };
         job.net.fickle =
             matches!(scenario.fault_mix, FaultMix::Storm | FaultMix::DuplicateRank | FaultMix::Hostile)
@@ -184,6 +188,7 @@ impl Nemesis {
             }
             Step::Strike(_) if job.scenario.fault_mix == FaultMix::Partition => self.partition(job),
             Step::Strike(_) if job.scenario.fault_mix.has_takeovers() => self.lose_hosts(job),
+            Step::Offer if self.story.is_some() => self.tell_story(job)?,
             Step::Offer => self.offer_spares(job)?,
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {

@@ -4,51 +4,19 @@
 //! The judge is told of no lost disk, so it excuses no lost block. Where a takeover is promised, the host never comes back.
 
 use super::drain::Drain;
+use super::launcher::{Launcher, Mishap, Voters, start};
 use super::{Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
-use crate::disk::Disk;
 use crate::job::Job;
 use crate::net::{Cut, Machine};
 use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
-use coscatter_base::{BlockId, Host, Rank, Round, Time, Topology};
-use coscatter_control::{Offer, Purpose, Verdict};
+use coscatter_base::{Host, Rank, Round, Time, Topology};
+use coscatter_control::{Offer, Process, Purpose};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-const OFFER_GAP: Duration = ms(50);
-
-struct Spare {
-    machine: usize,
-    offer: Offer,
-    /// The processes that it has started, and the end of their lease.
-    started: Vec<Pid>,
-    until: Time,
-    /// The ranks that it has yet to start, and when.
-    late: Vec<(Rank, Time)>,
-    has_ended: bool,
-}
-
-impl Spare {
-    fn new(machine: usize, name: u64, room: usize, purpose: Purpose) -> Spare {
-        let offer = Offer { spare: name, room: room as u32, taken: None, purpose };
-        Spare { machine, offer, started: Vec::new(), until: Time::ZERO, late: Vec::new(), has_ended: false }
-    }
-
-    fn start_due(&mut self, job: &mut Job, voters: &[SocketAddr]) -> Result<()> {
-        let now = job.agenda.now;
-        for (rank, _) in self.late.extract_if(.., |(_, at)| *at <= now) {
-            let disk = Disk::empty(&mut job.agenda.rng);
-            self.started.push(start(job, (rank, self.machine), disk, voters));
-            let unheld = unheld(job);
-            ensure!(
-                unheld.is_none(),
-                "promise 28: the takeover of rank {rank} leaves no holder of {unheld:?}"
-            );
-        }
-        Ok(())
-    }
-}
+pub(super) const OFFER_GAP: Duration = ms(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Cause {
@@ -69,13 +37,14 @@ struct Outage {
 
 /// From a fault until a round has committed after it.
 pub(super) struct Episode {
-    spares: Vec<Spare>,
-    voters: (u64, Vec<SocketAddr>),
+    spares: Vec<Launcher>,
+    voters: Voters,
     outages: Vec<Outage>,
     cut: Option<Cut>,
     drain: Option<Drain>,
     /// The first spare ends when it has started only one of its ranks.
     loses_a_spare: bool,
+    mishap: Option<Mishap>,
     /// A holder of a lost host's blocks that is to restart, and when.
     restart: Option<(Pid, Time)>,
     hosts: usize,
@@ -91,6 +60,9 @@ impl Nemesis {
         else {
             return self.plan(job, ms(500), Step::Aim);
         };
+        if job.scenario.fault_mix == FaultMix::Moves {
+            return self.begin_story(job, &roster);
+        }
         let (topology, timeout, now) = (roster.topology(), job.scenario.timeout, job.agenda.now);
         let is_varied = job.scenario.fault_mix == FaultMix::Drains;
         let [drains, absorbs] = [(); 2].map(|()| is_varied && job.agenda.rng.bool());
@@ -130,7 +102,6 @@ impl Nemesis {
             is_cut.then(|| Cut { sides: [near, far], one_way: false, refuses: job.agenda.rng.one_in(4) });
         job.net.cuts.extend(cut.clone());
         job.say(1, || format!("nemesis: {outages:?} {cut:?}"));
-        let voters = topology.voters().iter().map(|it| roster.member_infos()[it.index()].address).collect();
         let deadline = now + 12 * timeout + ms(60_000) + 3 * job.scenario.slowest_round();
         let holder = topology.partner(first).filter(|_| is_varied && is_for_good && hosts.len() == 1);
         // A host with no other rank might be taken over itself.
@@ -146,7 +117,7 @@ impl Nemesis {
                 drains.then_some((machine, ends_early, loses_a_spare))
             )
         });
-        let (voters, hosts, after) = ((0, voters), topology.hosts(), Round(0));
+        let (voters, hosts, after) = (Voters::of(&roster), topology.hosts(), Round(0));
         self.episode = Some(Episode {
             spares,
             voters,
@@ -154,6 +125,7 @@ impl Nemesis {
             cut,
             drain,
             loses_a_spare,
+            mishap: loses_a_spare.then_some(Mishap::Dies),
             restart,
             hosts,
             after,
@@ -166,11 +138,14 @@ impl Nemesis {
     pub(super) fn offer_spares(&mut self, job: &mut Job) -> Result<()> {
         let Some(episode) = &mut self.episode else { return Ok(()) };
         let mut is_disturbed = episode.run_outages(job);
-        for at in 0..episode.spares.len() {
-            is_disturbed |= episode.run_spare(job, at)?;
+        for spare in &mut episode.spares {
+            is_disturbed |= spare.run(job, &mut episode.voters, &mut episode.mishap)?;
         }
         if let Some(drain) = &mut episode.drain {
-            is_disturbed |= drain.run(job, &episode.voters.1, !episode.loses_a_spare)?;
+            let open = job.judge.witnesses.iter().map(|it| it.decided.next()).max();
+            drain.granted_in =
+                drain.granted_in.or(open.filter(|_| episode.spares.iter().any(|it| it.grants > 0)));
+            is_disturbed |= drain.run(job, &mut episode.voters, !episode.loses_a_spare)?;
         }
         if is_disturbed {
             episode.after = job.judge.witnesses.iter().map(|it| it.decided).max().unwrap_or_default().next();
@@ -190,23 +165,28 @@ impl Nemesis {
 }
 
 /// Four new machines, or the hosts that are not `lost`.
-fn takers(job: &mut Job, topology: &Topology, lost: &[Host], absorbs: bool) -> Vec<Spare> {
-    let room = topology.ranks().map(|it| topology.members(topology.host(it)).len()).max().unwrap_or(0);
-    if absorbs {
-        let firsts =
-            topology.ranks().filter(|&it| topology.local_rank(it) == 0 && !lost.contains(&topology.host(it)));
-        let absorber = |rank| {
-            let machine = job.net.ends[job.newest(rank)].machine;
-            Spare::new(machine, job.agenda.rng.u64(..), room * lost.len().max(1), Purpose::Absorb(rank))
-        };
-        return firsts.map(absorber).collect();
+fn takers(job: &mut Job, topology: &Topology, lost: &[Host], absorbs: bool) -> Vec<Launcher> {
+    if !absorbs {
+        return (0..4).map(|_| new_spare(job, topology)).collect();
     }
-    let spare = |_| {
-        job.net.machines.push(Machine::default());
-        let machine = job.net.machines.len() - 1;
-        Spare::new(machine, machine as u64, room, Purpose::Spare)
+    let firsts =
+        topology.ranks().filter(|&it| topology.local_rank(it) == 0 && !lost.contains(&topology.host(it)));
+    let absorber = |rank| {
+        let (machine, room) =
+            (job.net.ends[job.newest(rank)].machine, topology.members(topology.host(rank)).len());
+        let own = Process::OnHost(rank, job.scenario.host_name(machine), None);
+        let offer = Offer::new(job.agenda.rng.u64(..), room as u32, Purpose::Absorb(own));
+        Launcher::new(job, machine, offer)
     };
-    (0..4).map(spare).collect()
+    firsts.map(absorber).collect()
+}
+
+/// A new machine, with room for any host.
+pub(super) fn new_spare(job: &mut Job, topology: &Topology) -> Launcher {
+    let room = topology.ranks().map(|it| topology.members(topology.host(it)).len()).max().unwrap_or(0);
+    job.net.machines.push(Machine::default());
+    let machine = job.net.machines.len() - 1;
+    Launcher::new(job, machine, Offer::new(machine as u64, room as u32, Purpose::Spare))
 }
 
 /// One host or a few: often rank 0's, and often an owner with its partner.
@@ -245,9 +225,9 @@ impl Episode {
                     job.kill(*pid);
                     let disk = std::mem::take(&mut job.processes[*pid].disk);
                     let address = job.net.ends[*pid].address;
-                    (*pid, is_disturbed) = (start(job, (rank, machine), disk, &self.voters.1), true);
+                    (*pid, is_disturbed) = (start(job, (rank, machine), disk, &self.voters.addresses), true);
                     if job.net.ends[*pid].address != address {
-                        name_a_seed_if_none_is_left(job, &self.voters.1);
+                        name_a_seed_if_none_is_left(job, &self.voters.addresses);
                     }
                 } else if now < outage.ends + OFFER_GAP {
                     job.set_paused(*pid, false);
@@ -258,62 +238,10 @@ impl Episode {
         if let Some((pid, _)) = self.restart.take_if(|(_, at)| *at <= now) {
             job.kill(pid);
             let (end, disk) = (&job.net.ends[pid], std::mem::take(&mut job.processes[pid].disk));
-            start(job, (end.rank, end.machine), disk, &self.voters.1);
+            start(job, (end.rank, end.machine), disk, &self.voters.addresses);
         }
         is_disturbed || now <= job.net.settled_at
     }
-
-    /// True while the spare has ranks that have not joined.
-    fn run_spare(&mut self, job: &mut Job, at: usize) -> Result<bool> {
-        let is_doomed = self.loses_a_spare && self.spares.iter().all(|it| !it.has_ended);
-        let (spare, now) = (&mut self.spares[at], job.agenda.now);
-        // Some may have joined with a rank that was started by hand. Its replacement is then one more restart.
-        let is_starting = !spare.late.is_empty();
-        spare.start_due(job, &self.voters.1)?;
-        if spare.has_ended || spare.started.iter().any(|&pid| job.processes[pid].roster.is_some()) {
-            return Ok(is_starting);
-        }
-        if spare.offer.taken.take_if(|_| now >= spare.until).is_some() {
-            (spare.late, spare.has_ended) = (Vec::new(), is_doomed);
-            spare.started.drain(..).for_each(|pid| job.kill(pid));
-            return Ok(true);
-        }
-        for address in self.voters.1.clone() {
-            let Some(reply) = job.offer(spare.machine, address, &spare.offer) else { continue };
-            if reply.epoch > self.voters.0 {
-                self.voters = (reply.epoch, reply.voters);
-            }
-            let Verdict::Granted(vacancy, left) = reply.verdict else { continue };
-            if spare.offer.taken.is_none() {
-                let is_varied = job.scenario.fault_mix == FaultMix::Drains;
-                let mut soon = || if is_varied { now + job.agenda.rng.any_scale(ms(8000)) } else { now };
-                spare.late = vacancy.ranks.iter().map(|&rank| (rank, soon())).collect();
-                if is_doomed {
-                    (spare.late, spare.until) = (vec![(vacancy.ranks[0], now)], soon());
-                }
-                let open = job.judge.witnesses.iter().map(|it| it.decided.next()).max();
-                self.drain.iter_mut().for_each(|drain| drain.granted_in = drain.granted_in.or(open));
-                spare.start_due(job, &self.voters.1)?;
-            }
-            if *spare.offer.taken.get_or_insert(vacancy.clone()) == vacancy && !is_doomed {
-                spare.until = now + left;
-            }
-        }
-        let (Offer { room, purpose, taken, .. }, machine) = (spare.offer.clone(), spare.machine);
-        if purpose != Purpose::Spare
-            && self.spares.iter().all(|it| it.machine != machine || it.offer.taken.is_some())
-        {
-            self.spares.push(Spare::new(machine, job.agenda.rng.u64(..), room as usize, purpose));
-        }
-        Ok(taken.is_some())
-    }
-}
-
-fn start(job: &mut Job, (rank, machine): (Rank, usize), disk: Disk, voters: &[SocketAddr]) -> Pid {
-    job.start(rank, machine, disk);
-    let pid = job.newest(rank);
-    job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(voters.to_vec()));
-    pid
 }
 
 /// Promise 9 needs a seed. If the job has left all their machines and every voter's port is gone, the user must name another.
@@ -328,12 +256,4 @@ fn name_a_seed_if_none_is_left(job: &mut Job, voters: &[SocketAddr]) {
             job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(contacts.clone()));
         }
     }
-}
-
-/// A kept block that is on the disk of no rank's newest process.
-fn unheld(job: &Job) -> Option<BlockId> {
-    let latest = job.processes.iter().map(|it| &it.caller.commit_state).max_by_key(|it| it.decided())?;
-    let ranks = || (0..job.scenario.size() as u32).map(Rank);
-    let holds = |rank, id: &BlockId| job.processes[job.newest(rank)].disk.image.sealed.contains_key(id);
-    ranks().flat_map(|owner| latest.blocks_of(owner)).find(|id| !ranks().any(|rank| holds(rank, id)))
 }

@@ -4,12 +4,12 @@
 //! [`Config::record`](crate::Config::record), each rank writes a file of JSON, one [`Line`] to a line.
 //! `docs/observing.md` says more.
 
+mod courier;
 mod line;
 mod locator;
+mod logbook;
 mod observer;
 mod recorder;
-mod spare;
-mod superseded;
 
 pub use crate::bootstrap::config::{
     EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, TEMPORARY_STORE, is_temporary, launch_variable,
@@ -18,12 +18,12 @@ pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
-pub use coscatter_control::{DrainRequest, Draining, Purpose, Vacancy, Verdict};
+pub use coscatter_control::{Cause, Draining, Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
+pub use courier::Courier;
 pub use line::{Committed, Line, Place};
 pub use locator::{Job, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
+pub use logbook::{Logbook, Note};
 pub(crate) use observer::Observer;
-pub use spare::Spare;
-pub use superseded::Superseded;

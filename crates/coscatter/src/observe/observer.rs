@@ -2,8 +2,8 @@
 
 use super::line::{Committed, Line, Place};
 use super::locator;
+use super::logbook::Entry;
 use super::recorder::Recorder;
-use super::superseded::Entry;
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::error::Result;
@@ -50,10 +50,12 @@ impl Observer {
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {
         match notice {
             Notice::Roster(roster) => {
-                self.for_launcher.iter().for_each(|entry| entry.note_epoch(roster));
+                self.for_launcher.iter_mut().for_each(|entry| entry.note_epoch(self.rank, roster));
                 self.record(|| Line::Place(place(self.rank, roster, history)))
             }
-            Notice::Stopped(Stop::Superseded { .. }) => self.for_launcher.iter().for_each(Entry::write),
+            Notice::Stopped(Stop::Superseded { .. }) => {
+                self.for_launcher.iter().for_each(Entry::note_superseded)
+            }
             Notice::CommitState(state) => {
                 self.checkpoint =
                     state.checkpoint().map(|it| (it.round, it.items.saturating_mul(it.item_bytes)))

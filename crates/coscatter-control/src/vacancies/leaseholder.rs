@@ -1,0 +1,207 @@
+//! A launcher's side of the leases, on the launcher's own clock.
+//!
+//! It runs a process that has not joined only while it has the lease. And it stays the launcher of a rank that has been
+//! superseded until an epoch has begun with the successor. So a move that fails leaves no rank without a launcher.
+
+use super::leases::MAX_MOVES;
+use super::offer::{Cause, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict};
+use coscatter_base::{Rank, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// For how long all voters that answer must say that a succession has failed. Another taker may be about to get the rank.
+const SECOND_THOUGHT: Duration = Duration::from_secs(1);
+
+/// What a launcher must do.
+#[derive(Debug, PartialEq)]
+pub enum Duty {
+    /// Start these ranks.
+    Take(Cause, Vec<Rank>),
+    /// Kill these ranks, which must not join.
+    Kill(Vec<Rank>),
+    /// Start this rank again on its store, since nobody else runs it.
+    TakeBack(Rank),
+}
+
+/// The leases of one launcher.
+pub struct Leaseholder {
+    offer: Offer,
+    /// The name of its host. Those of its pretend hosts go on with a hyphen.
+    host: String,
+    /// When the lease of each taken move ends.
+    ends: BTreeMap<u64, Time>,
+    /// The last few moves whose ranks have joined.
+    joined: VecDeque<u64>,
+    failed_since: BTreeMap<Rank, Time>,
+    duties: VecDeque<Duty>,
+}
+
+impl Leaseholder {
+    /// A launcher on `host`, which begins with this `offer`.
+    pub fn new(offer: Offer, host: String) -> Leaseholder {
+        let (ends, joined, failed_since, duties) = Default::default();
+        Leaseholder { offer, host, ends, joined, failed_since, duties }
+    }
+
+    /// What it says to the job.
+    pub fn offer(&self) -> &Offer {
+        &self.offer
+    }
+
+    /// Changes what it asks for. Its leases stay.
+    pub fn set_purpose(&mut self, purpose: Purpose) {
+        self.offer.purpose = purpose;
+    }
+
+    /// Takes in the reply to an offer that was `sent` at that time.
+    pub fn hear(&mut self, now: Time, sent: Time, reply: &Reply) {
+        self.expire(now);
+        if let Verdict::Granted(granted, left) = &reply.verdict
+            && now < sent.saturating_add(*left / 2)
+            && self.is_new(granted.id)
+            && self.wants(granted, reply.size)
+        {
+            self.ends.insert(granted.id, sent.saturating_add(*left));
+            self.offer.taken.push(granted.clone());
+            let ranks = self.ranks_in(granted);
+            ranks.iter().for_each(|&rank| self.forget(rank));
+            self.duties.push_back(Duty::Take(granted.cause, ranks));
+        }
+        reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
+        for &(rank, succession) in &reply.stopped {
+            match succession {
+                _ if !self.offer.stopped.iter().any(|it| it.rank() == rank) => {}
+                Succession::Done => self.forget(rank),
+                Succession::Pending => _ = self.failed_since.remove(&rank),
+                Succession::Failed
+                    if sent >= *self.failed_since.entry(rank).or_insert(now) + SECOND_THOUGHT =>
+                {
+                    self.forget(rank);
+                    self.duties.push_back(Duty::TakeBack(rank));
+                }
+                Succession::Failed => {}
+            }
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self, now: Time) -> Option<Duty> {
+        self.expire(now);
+        self.duties.pop_front()
+    }
+
+    /// Whether `rank` has been taken, and is not known to have joined.
+    pub fn is_joining(&self, rank: Rank) -> bool {
+        self.move_of(rank).is_some()
+    }
+
+    /// Whether any share has joined.
+    pub fn has_joined(&self) -> bool {
+        !self.joined.is_empty()
+    }
+
+    /// The process of `rank` has itself said that it joined.
+    pub fn note_joined(&mut self, rank: Rank) {
+        self.move_of(rank).map(|it| it.id).into_iter().for_each(|id| self.finish(id));
+    }
+
+    /// The process of `rank` has ended. If it was taken from a lost or drained host and has not joined, this gives back its
+    /// share, whose ranks must be killed at once.
+    pub fn note_failure(&mut self, rank: Rank) -> Option<Vec<Rank>> {
+        let id = self.move_of(rank).filter(|it| it.cause != Cause::Return)?.id;
+        Some(self.give_back(id, true))
+    }
+
+    /// This process has stopped, and the job may still count on it.
+    pub fn note_stopped(&mut self, process: Process) {
+        self.forget(process.rank());
+        self.offer.stopped.push(process);
+    }
+
+    /// The job has ended, so no rank is to be taken back.
+    pub fn forget_stopped(&mut self) {
+        (self.offer.stopped, self.failed_since) = Default::default();
+    }
+
+    fn forget(&mut self, rank: Rank) {
+        self.offer.stopped.retain(|it| it.rank() != rank);
+        self.failed_since.remove(&rank);
+    }
+
+    fn ranks_in(&self, granted: &Move) -> Vec<Rank> {
+        granted.share(self.offer.taker).map(|it| it.rank).collect()
+    }
+
+    fn move_of(&self, rank: Rank) -> Option<&Move> {
+        self.offer.taken.iter().find(|it| self.ranks_in(it).contains(&rank))
+    }
+
+    fn is_new(&self, id: u64) -> bool {
+        !self.offer.has_taken(id)
+            && !self.joined.contains(&id)
+            && !self.offer.given_back.iter().any(|it| it.0 == id)
+    }
+
+    /// A grant can cross a change of mind.
+    fn wants(&self, granted: &Move, size: u32) -> bool {
+        let (ranks, Offer { taken, room, .. }) = (self.ranks_in(granted), &self.offer);
+        let fits = match &self.offer.purpose {
+            Purpose::Spare => {
+                taken.iter().chain([granted]).flat_map(|it| self.ranks_in(it)).count() <= *room as usize
+            }
+            Purpose::Absorb(_) => true,
+            Purpose::Return(wanted) => ranks.iter().all(|rank| wanted.iter().any(|it| it.0 == *rank)),
+            Purpose::Watch | Purpose::Drain { .. } => false,
+        };
+        fits && ranks.is_sorted_by(|a, b| a < b) && ranks.last().is_some_and(|last| last.0 < size)
+    }
+
+    fn hear_progress(&mut self, sent: Time, id: u64, progress: &Progress) {
+        let is_ours =
+            |host: &str| host.strip_prefix(&self.host).is_some_and(|it| it.is_empty() || it.starts_with('-'));
+        match progress {
+            Progress::Unclaimed if self.is_new(id) => _ = self.give_back(id, false),
+            Progress::Unclaimed => {}
+            _ if !self.offer.has_taken(id) => {}
+            Progress::Renewed(left) => {
+                self.ends.entry(id).and_modify(|end| *end = sent.saturating_add(*left).max(*end));
+            }
+            Progress::Filled => self.finish(id),
+            Progress::FilledInPlace(host) if is_ours(host) => self.finish(id),
+            Progress::FilledInPlace(_) | Progress::Revoked => self.lose(id),
+        }
+    }
+
+    fn expire(&mut self, now: Time) {
+        while let Some((&id, _)) = self.ends.iter().find(|(_, end)| now >= **end) {
+            self.lose(id);
+        }
+    }
+
+    fn remove(&mut self, id: u64) -> Option<Move> {
+        self.ends.remove(&id);
+        self.offer.taken.extract_if(.., |it| it.id == id).next()
+    }
+
+    fn finish(&mut self, id: u64) {
+        self.remove(id);
+        self.joined.truncate(MAX_MOVES);
+        self.joined.push_front(id);
+    }
+
+    fn lose(&mut self, id: u64) {
+        let ranks = self.give_back(id, false);
+        self.duties.push_back(Duty::Kill(ranks));
+    }
+
+    /// An epoch can begin with a process that has just been killed, so those count as stopped.
+    fn give_back(&mut self, id: u64, has_failed: bool) -> Vec<Rank> {
+        self.offer.given_back.truncate(MAX_MOVES);
+        self.offer.given_back.insert(0, (id, has_failed));
+        let Some(lost) = self.remove(id) else { return Vec::new() };
+        for seat in lost.share(self.offer.taker) {
+            self.note_stopped(Process::OnHost(seat.rank, self.host.clone(), Some(seat.incarnation)));
+        }
+        self.ranks_in(&lost)
+    }
+}

@@ -1,0 +1,38 @@
+//! Which ranks a voter takes to have neither a process nor a launcher.
+
+use super::poll::{Message, REPEAT_GAP};
+use coscatter_base::{Host, Rank, Roster};
+use coscatter_channel::{Mail, PING_WAIT, Topic};
+use std::time::Duration;
+
+/// Whether this rank has given up `rank`. It pings one that owes no answer.
+pub(super) fn is_given_up(mail: &mut Mail, rank: Rank) -> bool {
+    if mail.channels.idle_since(rank).is_some_and(|since| mail.now >= since + REPEAT_GAP) {
+        mail.offer(rank, Topic::Vacancies, &(0u64, 0u64, Message::Ping));
+    }
+    mail.channels.suspects().contains(&rank)
+}
+
+/// The ranks of `host` that do not answer, if none of the processes that it has on the `roster` does.
+///
+/// One of them must have been given up. Only a host's first rank is watched, and a whole timeout more for the others would
+/// double the wait. If some have successors, the host has a launcher again, which gets a `timeout` to start the rest.
+pub(super) fn vacant_ranks(mail: &mut Mail, roster: &Roster, host: Host, timeout: Duration) -> Vec<Rank> {
+    let members = roster.topology().members(host);
+    let given_up = Vec::from_iter(members.iter().copied().filter(|&it| is_given_up(mail, it)));
+    let (now, channels) = (mail.now, &mail.channels);
+    let (silent, answering): (Vec<Rank>, Vec<Rank>) = members
+        .iter()
+        .partition(|&&it| given_up.contains(&it) || channels.fails_to_answer(now, it, PING_WAIT));
+    let has_successor = |rank: &Rank| {
+        channels
+            .roster()
+            .is_some_and(|it| it.member_infos()[rank.index()] != roster.member_infos()[rank.index()])
+    };
+    let is_overdue =
+        |&rank: &Rank| channels.unanswered_since(rank).is_some_and(|since| now >= since + timeout);
+    let is_missed = !given_up.is_empty()
+        && answering.iter().all(has_successor)
+        && (answering.is_empty() || silent.iter().all(is_overdue));
+    if is_missed { silent } else { Vec::new() }
+}

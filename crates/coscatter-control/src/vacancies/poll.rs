@@ -1,0 +1,139 @@
+//! The leader's attempt to get or to renew one lease.
+
+use super::offer::Move;
+use crate::commit::coordinator::Coordinator;
+use coscatter_base::{BlockId, Rank, Time};
+use coscatter_channel::{Mail, Topic};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Answers that are older than this say too little about the present.
+pub(super) const POLL_LIFE: Duration = Duration::from_secs(3);
+pub(super) const REPEAT_GAP: Duration = Duration::from_millis(100);
+
+/// Each begins with the move's id and the number of the poll.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    /// "Of which of these owners do you have all blocks?" Each round is given by rank 0's block, and its number of ranks.
+    Ask(Vec<Rank>, Vec<(BlockId, u32)>),
+    Holds(Vec<Rank>),
+    /// The move, ranks that together have all blocks, and whether it is a renewal.
+    Request(Move, BTreeSet<Rank>, bool),
+    Recorded,
+    /// The channel's acknowledgement is the answer.
+    Ping,
+}
+
+pub(super) struct Poll {
+    pub of: Move,
+    pub number: u64,
+    pub began: Time,
+    /// How often its takers make their offers.
+    pub gap: Duration,
+    pub is_renewal: bool,
+    /// The takers that have not been heard since it began.
+    pub unheard: BTreeSet<u64>,
+    /// The owners whose blocks nobody has vouched for, each with those who could.
+    pub unheld: BTreeMap<Rank, Vec<Rank>>,
+    holders: BTreeSet<Rank>,
+    votes: BTreeSet<Rank>,
+    repeat_at: Time,
+    /// How often the holders that have restarted have been asked.
+    pub posts: u32,
+}
+
+/// The answer to [`Message::Ask`].
+pub(super) fn holds(
+    mut owners: Vec<Rank>,
+    blocks: &[(BlockId, u32)],
+    is_settled: impl Fn(BlockId) -> bool,
+) -> Message {
+    owners.retain(|&owner| {
+        blocks.iter().all(|&(id, ranks)| owner.0 >= ranks || is_settled(BlockId { owner, ..id }))
+    });
+    Message::Holds(owners)
+}
+
+impl Poll {
+    /// Neither the move's ranks nor those that are `leased` count as holders.
+    pub fn new(
+        (now, coordinator): (Time, &Coordinator),
+        (of, is_renewal): (Move, bool),
+        number: u64,
+        gap: Duration,
+        mut leased: BTreeSet<Rank>,
+    ) -> Poll {
+        leased.extend(of.ranks());
+        let topology = coordinator.roster.topology();
+        let holders = |owner: Rank| {
+            let extra =
+                coordinator.epoch_config.extra_replicas.iter().filter(|it| it.0 == owner).map(|it| it.1);
+            (owner, topology.holders(owner).chain(extra).filter(|it| !leased.contains(it)).collect())
+        };
+        Poll {
+            unheard: of.seats.iter().map(|it| it.taker).collect(),
+            unheld: topology.ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
+            of,
+            number,
+            began: now,
+            gap,
+            is_renewal,
+            holders: BTreeSet::new(),
+            votes: BTreeSet::new(),
+            repeat_at: now,
+            posts: 0,
+        }
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now >= self.began + POLL_LIFE.max(2 * self.gap)
+    }
+
+    /// What each holder has yet to answer.
+    pub fn questions(&self, coordinator: &Coordinator) -> impl Iterator<Item = (Rank, Message)> {
+        let mut asked = BTreeMap::<Rank, Vec<Rank>>::new();
+        for (&owner, holders) in &self.unheld {
+            holders.iter().for_each(|&holder| asked.entry(holder).or_default().push(owner));
+        }
+        let ask = |owners| Message::Ask(owners, coordinator.commit_state.stored_rounds().collect());
+        asked.into_iter().map(move |(holder, owners)| (holder, ask(owners)))
+    }
+
+    /// One of its takers has made an offer.
+    pub fn hear_taker(&mut self, mail: &mut Mail, coordinator: &Coordinator, taker: u64) {
+        let is_last = self.unheard.remove(&taker) && self.unheard.is_empty();
+        if is_last || mail.now >= self.repeat_at {
+            self.send(mail, coordinator);
+        }
+    }
+
+    pub fn hear_holder(&mut self, mail: &mut Mail, coordinator: &Coordinator, holder: Rank, owners: &[Rank]) {
+        let before = self.unheld.len();
+        self.unheld.retain(|owner, holders| !(owners.contains(owner) && holders.contains(&holder)));
+        self.holders.extend((self.unheld.len() < before).then_some(holder));
+        if before > 0 && self.unheld.is_empty() {
+            self.send(mail, coordinator);
+        }
+    }
+
+    /// True once most voters have recorded the lease.
+    pub fn hear_voter(&mut self, coordinator: &Coordinator, voter: Rank) -> bool {
+        let epoch = &coordinator.epoch_config.epoch;
+        self.votes.insert(voter);
+        self.votes.iter().filter(|&&it| epoch.has_voter(it)).count() > epoch.voters.len() / 2
+    }
+
+    fn send(&mut self, mail: &mut Mail, coordinator: &Coordinator) {
+        self.repeat_at = mail.now + REPEAT_GAP;
+        let mut send =
+            |to, message: Message| mail.offer(to, Topic::Vacancies, &(self.of.id, self.number, message));
+        self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
+        if self.unheld.is_empty() && self.unheard.is_empty() {
+            let voters = coordinator.epoch_config.epoch.voters.iter();
+            for (voter, _) in voters.filter(|it| !self.votes.contains(&it.0)) {
+                send(*voter, Message::Request(self.of.clone(), self.holders.clone(), self.is_renewal));
+            }
+        }
+    }
+}

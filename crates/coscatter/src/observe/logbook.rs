@@ -1,0 +1,129 @@
+//! How a rank tells its launcher that it has joined, and that it has been superseded, whatever exit code its program chooses.
+//! Both also note the voters' addresses: a later start greets those, in case the seeds have died.
+//!
+//! The launcher holds a file in memory, to which ranks append. So no other user can reach it, and it ends with the launcher.
+//! A rank opens the launcher's descriptor, since a wrapper may have closed its own. In a container it has only its own.
+
+use coscatter_base::{Incarnation, Rank, Roster};
+use coscatter_os::standard_streams;
+use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const NAME: &str = "coscatter-logbook";
+
+/// A line of a [`Logbook`].
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    /// Where the voters listen.
+    Voters(Vec<SocketAddr>),
+    /// A process has begun an epoch under this name.
+    Joined(Rank, Incarnation),
+    /// A newer process has shut out the launcher's. To restart that would shut the newer out in turn.
+    Superseded(Rank),
+}
+
+fn append(mut file: &File, note: &Note) -> io::Result<()> {
+    file.write_all((serde_json::to_string(note)? + "\n").as_bytes())
+}
+
+fn parse(text: &str) -> impl DoubleEndedIterator<Item = Note> {
+    text.lines().filter_map(|line| serde_json::from_str(line).ok())
+}
+
+/// What a launcher and its ranks tell each other.
+pub struct Logbook {
+    file: File,
+    read_bytes: u64,
+}
+
+impl Logbook {
+    /// The variable in which a rank needs the [`path`](Self::path).
+    pub const VARIABLE: &str = "LOGBOOK_OF_COSCATTER_LAUNCHER";
+
+    /// An empty one, which child processes inherit.
+    pub fn new() -> io::Result<Logbook> {
+        let file = File::from(memfd_create(NAME, MemfdFlags::empty())?);
+        fcntl_setfl(&file, OFlags::APPEND)?;
+        Ok(Logbook { file, read_bytes: 0 })
+    }
+
+    /// Where other processes find it.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
+    }
+
+    /// Has the ranks that start from now on greet these voters.
+    pub fn tell_voters(&self, voters: &[SocketAddr]) -> io::Result<()> {
+        append(&self.file, &Note::Voters(voters.to_vec()))
+    }
+
+    /// The notes that have come since the last call.
+    pub fn read(&mut self) -> io::Result<Vec<Note>> {
+        let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(self.read_bytes) as usize];
+        self.file.read_exact_at(&mut bytes, self.read_bytes)?;
+        bytes.truncate(bytes.iter().rposition(|&it| it == b'\n').map_or(0, |last| last + 1));
+        self.read_bytes += bytes.len() as u64;
+        Ok(parse(&String::from_utf8_lossy(&bytes)).collect())
+    }
+}
+
+/// A rank's way to its launcher's logbook.
+pub(super) struct Entry {
+    path: PathBuf,
+    rank: Rank,
+    /// The name that it has noted last.
+    name: Option<Incarnation>,
+}
+
+impl Entry {
+    pub fn from_env() -> Option<Entry> {
+        let rank = Rank(std::env::var("COSCATTER_RANK").ok()?.parse().ok()?);
+        Some(Entry { path: std::env::var_os(Logbook::VARIABLE)?.into(), rank, name: None })
+    }
+
+    pub fn note_superseded(&self) {
+        self.append(&Note::Superseded(self.rank));
+    }
+
+    /// This process is `rank` of its world.
+    pub fn note_epoch(&mut self, rank: Rank, roster: &Roster) {
+        let members = roster.member_infos();
+        let name = members[rank.index()].incarnation;
+        if self.name.replace(name) != Some(name) {
+            self.append(&Note::Joined(self.rank, name));
+        }
+        let voters =
+            Vec::from_iter(roster.topology().voters().into_iter().map(|it| members[it.index()].address));
+        if self.voters() != voters {
+            self.append(&Note::Voters(voters));
+        }
+    }
+
+    /// The voters that were noted last.
+    pub fn voters(&self) -> Vec<SocketAddr> {
+        let text = self.open().and_then(|file| io::read_to_string(file).ok()).unwrap_or_default();
+        let last =
+            parse(&text).rev().find_map(|note| if let Note::Voters(it) = note { Some(it) } else { None });
+        last.unwrap_or_default()
+    }
+
+    fn open(&self) -> Option<File> {
+        let inherited = Path::new("/proc/self/fd").join(self.path.file_name()?);
+        // Either may lead to a stranger's file.
+        let is_logbook = |path: &&PathBuf| {
+            fs::read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with(&format!("/memfd:{NAME}")))
+        };
+        let path = [&self.path, &inherited].into_iter().find(is_logbook)?;
+        standard_streams::avoid(|| File::options().read(true).append(true).open(path)).ok()
+    }
+
+    fn append(&self, note: &Note) {
+        let _ = self.open().map(|file| append(&file, note));
+    }
+}
