@@ -37,6 +37,7 @@ class Machines:
         self.wrapper = []
         run("coscatter", "key", folder / "key")
         self.touch("events")
+        (folder / "input").write_text("parameters")
         self.unread = (folder / "events").open("rb")
 
     def __enter__(self):
@@ -53,8 +54,8 @@ class Machines:
         return self.folder / name
 
     def spawn(self, name, *command):
-        with open(self.folder / f"{name}.log", "w") as log:
-            pipes = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=self.folder)
+        with open(self.folder / f"{name}.log", "w") as log, open(self.folder / "input") as given:
+            pipes = dict(stdin=given, stdout=log, stderr=log, cwd=self.folder)
             self.commands[name] = subprocess.Popen(
                 command, env=self.environment | {"COSCATTER_HOST": name}, **pipes
             )

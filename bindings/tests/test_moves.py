@@ -1,5 +1,6 @@
 """A drain, a takeover or an absorption ends, loses no block, and leaves every rank with one launcher."""
 
+import os
 import signal
 import subprocess
 import time
@@ -223,3 +224,25 @@ def test_a_spare_ends_with_its_job_though_the_next_has_the_same_seeds_and_key(jo
     job.signal("s0", signal.SIGCONT)
     job.wait(lambda: job.commands["s0"].poll() is not None or "taking" in job.said("s0"), "a verdict")
     assert "taking" not in job.said("s0") and job.code("s0") == 0
+
+
+def test_an_absorbed_rank_0_reads_its_input_again_when_it_is_restarted(job):
+    job.start([2] * 4, "--absorb", "--max-restarts=1")
+    job.kill("m0")
+    job.goes_on()
+    os.kill(job.events("step", rank=0)[-1]["pid"], signal.SIGKILL)
+    job.finish()
+
+
+def test_a_drain_asks_which_of_two_jobs_with_its_key_is_meant(job, tmp_path_factory):
+    job.start([1] * 3)
+    with Machines(tmp_path_factory.mktemp("other")) as other:
+        other.environment["COSCATTER_KEY_FILE"] = str(job.folder / "key")
+        other.start([1] * 2)
+        seeds = job.environment.pop("COSCATTER_SEEDS")
+        drain = job.drain("m2")
+        assert job.code(drain) == 1 and "choose one" in job.said(drain)
+        job.environment["COSCATTER_SEEDS"] = seeds
+        job.hear(job.drain("m2"), "waiting for a spare")
+        job.spare("s0")
+        assert job.code(drain) == 0 and job.goes_on()[-1] == "s0"

@@ -61,6 +61,8 @@ def wait_while(*names):
 
 
 note("start")
+if RANK == 0 and sys.stdin.read() != "parameters":
+    note("wrong")
 wait_while(f"hold-{HOST}", f"hold-{HOST}-{RANK}")
 if os.path.exists(f"fail-{HOST}"):
     sys.exit(3)

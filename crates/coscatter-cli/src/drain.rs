@@ -33,10 +33,13 @@ pub fn run(Args { host, job, now, timeout }: &Args) -> Result<ExitCode> {
     (config.seeds, config.key) = (seeds, Some(key));
     let mut courier = Courier::new(&config)?;
     let offer = Offer::new(courier.name(), 0, Purpose::Drain { host: host.clone(), at_once: *now });
-    let (mut had_ranks, mut said) = (false, Vec::new());
+    let (mut had_ranks, mut said, mut epoch) = (false, Vec::new(), 0);
     loop {
         while let Some((reply, _)) = courier.poll(&offer)? {
+            // A rank that lags may not know that the host has joined.
+            epoch = reply.epoch.max(epoch);
             let news = match reply.verdict {
+                _ if reply.epoch < epoch => continue,
                 Verdict::Draining(Draining::NoRanks(_)) if !had_ranks => {
                     bail!("the job has no host `{host}`")
                 }

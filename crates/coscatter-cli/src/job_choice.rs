@@ -36,7 +36,7 @@ impl JobChoice {
 
         if let Some(key) = config.key.filter(|_| self.job.is_none()) {
             if self.addresses.is_none() {
-                config.seeds.extend(observe::ranks_here(&key));
+                config.seeds.extend(ranks_of_one_job(&key, &config.seeds)?);
             }
             return Ok(vec![(config.seeds, key)]);
         }
@@ -49,6 +49,21 @@ impl JobChoice {
         };
         Ok(choose(self.job)?.into_iter().map(|job| (addresses(&job), job.key)).collect())
     }
+}
+
+/// The ranks on this machine of the job that has `key`, and one of the `seeds` if there are any. Jobs may share a key.
+fn ranks_of_one_job(key: &Key, seeds: &[SocketAddr]) -> Result<Vec<SocketAddr>> {
+    let mut ranks = observe::ranks_here(key);
+    let with_key =
+        observe::jobs_here().into_iter().filter(|job| job.ranks().iter().any(|it| ranks.contains(it)));
+    let (meant, others): (Vec<Job>, Vec<Job>) =
+        with_key.partition(|job| seeds.is_empty() || job.seeds.iter().any(|it| seeds.contains(it)));
+    if meant.len() > 1 {
+        bail!("several jobs have that key; choose one:{}", String::from_iter(meant.iter().map(describe)));
+    }
+    let of_others = Vec::from_iter(others.iter().flat_map(Job::ranks));
+    ranks.retain(|it| !of_others.contains(it));
+    Ok(ranks)
 }
 
 /// The user's jobs on this machine that are in or under the process `pid`, or else the only one.

@@ -144,7 +144,7 @@ impl<'a> Job<'a> {
         let place = args.place()?;
         let may_restart = args.max_restarts > 0 || place.is_partial();
         let logbook = may_restart.then(Logbook::new).transpose();
-        let may_restart_reader = may_restart && place.first_rank == 0;
+        let may_restart_reader = may_restart && (place.first_rank == 0 || args.absorb);
         let input = if may_restart_reader { Input::for_restarts() } else { Ok(Input::Inherited) };
         Ok(Job {
             args,
