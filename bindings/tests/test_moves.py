@@ -1,5 +1,6 @@
 """A drain, a takeover or an absorption ends, loses no block, and leaves every rank with one launcher."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -246,3 +247,28 @@ def test_a_drain_asks_which_of_two_jobs_with_its_key_is_meant(job, tmp_path_fact
         job.hear(job.drain("m2"), "waiting for a spare")
         job.spare("s0")
         assert job.code(drain) == 0 and job.goes_on()[-1] == "s0"
+
+
+def test_a_drain_has_a_damaged_copy_repaired_before_it_gives_up_the_good_one(job):
+    job.start([2] * 3)
+    job.spare("s0")
+    # One of rank 2's items in the checkpoint of the first step.
+    item, copies = (2500 * 1_000_000 + 1).to_bytes(8, "little"), 0
+    for path in job.folder.glob("m2/rank-4/block-*"):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            if (at := file.read().find(item)) >= 0:
+                copies += os.pwrite(file.fileno(), bytes([item[0] ^ 1]), at)
+    assert copies == 1
+    assert job.code(job.drain("m1", "--now")) == 0
+    job.finish()
+
+
+def test_a_rank_says_that_a_drain_holds_up_its_round(job):
+    job.environment |= TIMEOUT
+    job.start([1] * 3)
+    hold = job.touch("hold-s0")
+    job.spare("s0")
+    job.drain("m2")
+    job.hear("m0", "held for a drain")
+    hold.unlink()
+    job.finish()

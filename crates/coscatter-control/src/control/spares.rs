@@ -1,7 +1,7 @@
 //! This rank's part in a takeover by a spare.
 
 use super::{Control, Output};
-use crate::vacancies::{Draining, Offer, Reply, Vacancies};
+use crate::vacancies::{Draining, Offer, Reply};
 use coscatter_base::{BlockId, Malformed, Rank, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
@@ -37,7 +37,7 @@ impl Control {
 
     pub(super) fn vacancy_post(&mut self, mail: &mut Mail, is_settled: impl Fn(BlockId) -> bool) {
         let Some((from, message)) = self.directory.polled.take() else { return };
-        match Vacancies::answer_post(&message, &is_settled) {
+        match self.vacancies.answer_post(mail.now, &message, &is_settled) {
             Some(answer) => self.directory.post_poll(&from, answer),
             // A malformed post is dropped, like any other.
             None => _ = self.vacancy_message(mail, (from.rank, &message), is_settled),
@@ -57,7 +57,12 @@ impl Control {
         self.coordinator.as_ref().is_some_and(|it| self.vacancies.holds_calls(mail.now, it))
     }
 
-    /// `is_settled` says whether this rank has a block on its disk, or knows that nobody has.
+    /// This rank is to vouch only for files that its disk has read since then.
+    pub fn rereads_since(&self) -> Time {
+        self.vacancies.rereads_since()
+    }
+
+    /// `is_settled` says whether this rank has such a file of a block, or knows that nobody has.
     pub fn vacancy_message(
         &mut self,
         mail: &mut Mail,

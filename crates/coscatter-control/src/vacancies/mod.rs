@@ -12,6 +12,7 @@
 //! on them: they keep a move from shutting out the last copy of a block.
 
 mod drains;
+mod holder;
 mod leader;
 mod leaseholder;
 mod leases;
@@ -29,10 +30,11 @@ use coscatter_base::codec::decode;
 use coscatter_base::{BlockId, Durability, Malformed, MemberInfo, Rank, Roster, Settings, Time};
 use coscatter_channel::{Mail, Topic};
 use drains::Drains;
+use holder::Holder;
 use leases::Leases;
 use missed::{is_given_up, vacant_ranks};
 use offer::{Progress, Succession};
-use poll::{Message, POLL_LIFE, Poll, holds};
+use poll::{Message, POLL_LIFE, Poll};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use takers::Takers;
@@ -52,6 +54,7 @@ struct Grant {
 
 #[derive(Default)]
 pub(crate) struct Vacancies {
+    holder: Holder,
     leases: Leases,
     drains: Drains,
     /// The rest is the leader's. These go by the moves' ids.
@@ -231,13 +234,17 @@ impl Vacancies {
             || self.draining(now, coordinator).any(|it| it.2 == Draining::Moving)
     }
 
+    pub fn rereads_since(&self) -> Time {
+        self.holder.rereads_since
+    }
+
     pub fn expect_checkpoints(&mut self) {
         self.drains.has_caller_asked = true;
     }
 
     /// Ends the moves that are over in a new epoch, and gives the processes that they have replaced.
     pub fn begin_epoch(&mut self, roster: &Roster) -> Vec<MemberInfo> {
-        (self.polls, self.takers, self.unheld) = Default::default();
+        (self.polls, self.takers, self.unheld, self.holder.asked_at) = Default::default();
         self.grants.retain(|_, grant| grant.of.is_open(roster));
         self.leases.begin_epoch(roster)
     }
@@ -260,8 +267,9 @@ impl Vacancies {
         let (id, number, message): (u64, u64, Message) = decode(bytes)?;
         match (message, coordinator) {
             // A rank that has restarted on its disk answers too, though it can't join before the vacancy is filled.
-            (Message::Ask(owners, blocks), _) => {
-                mail.offer(from, Topic::Vacancies, &(id, number, holds(owners, &blocks, is_settled)));
+            (Message::Ask(question), _) => {
+                let owners = self.holder.answer(mail.now, question, is_settled);
+                mail.offer(from, Topic::Vacancies, &(id, number, Message::Holds(owners)));
             }
             (Message::Holds(owners), Some(coordinator)) => {
                 if let Some(poll) = self.standing_poll(mail, (settings, coordinator), id, number) {

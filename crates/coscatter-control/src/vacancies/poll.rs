@@ -1,8 +1,9 @@
 //! The leader's attempt to get or to renew one lease.
 
+use super::holder::Question;
 use super::offer::Move;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{BlockId, Rank, Time};
+use coscatter_base::{Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +16,7 @@ pub(super) const REPEAT_GAP: Duration = Duration::from_millis(100);
 /// Each begins with the move's id and the number of the poll.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// "Of which of these owners do you have all blocks?" Each round is given by rank 0's block, and its number of ranks.
-    Ask(Vec<Rank>, Vec<(BlockId, u32)>),
+    Ask(Question),
     Holds(Vec<Rank>),
     /// The move, ranks that together have all blocks, and whether it is a renewal.
     Request(Move, BTreeSet<Rank>, bool),
@@ -36,23 +36,12 @@ pub(super) struct Poll {
     pub unheard: BTreeSet<u64>,
     /// The owners whose blocks nobody has vouched for, each with those who could.
     pub unheld: BTreeMap<Rank, Vec<Rank>>,
+    leaving: BTreeSet<Rank>,
     holders: BTreeSet<Rank>,
     votes: BTreeSet<Rank>,
     repeat_at: Time,
     /// How often the holders that have restarted have been asked.
     pub posts: u32,
-}
-
-/// The answer to [`Message::Ask`].
-pub(super) fn holds(
-    mut owners: Vec<Rank>,
-    blocks: &[(BlockId, u32)],
-    is_settled: impl Fn(BlockId) -> bool,
-) -> Message {
-    owners.retain(|&owner| {
-        blocks.iter().all(|&(id, ranks)| owner.0 >= ranks || is_settled(BlockId { owner, ..id }))
-    });
-    Message::Holds(owners)
 }
 
 impl Poll {
@@ -79,6 +68,7 @@ impl Poll {
             began: now,
             gap,
             is_renewal,
+            leaving: leased,
             holders: BTreeSet::new(),
             votes: BTreeSet::new(),
             repeat_at: now,
@@ -96,7 +86,12 @@ impl Poll {
         for (&owner, holders) in &self.unheld {
             holders.iter().for_each(|&holder| asked.entry(holder).or_default().push(owner));
         }
-        let ask = |owners| Message::Ask(owners, coordinator.commit_state.stored_rounds().collect());
+        let topology = coordinator.roster.topology();
+        let loses_a_holder = |&owner: &Rank| topology.holders(owner).any(|it| self.leaving.contains(&it));
+        let ask = move |owners: Vec<Rank>| {
+            let rounds = coordinator.commit_state.stored_rounds().collect();
+            Message::Ask(Question { may_be_last: owners.iter().any(loses_a_holder), owners, rounds })
+        };
         asked.into_iter().map(move |(holder, owners)| (holder, ask(owners)))
     }
 

@@ -3,11 +3,11 @@
 //! Only rank 0 calls the roll, so no channel leads to them. The seeds know where they are, and they are asked by post.
 
 use super::Vacancies;
-use super::poll::{Message, holds};
+use super::poll::Message;
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Directory;
 use coscatter_base::codec::{decode, encode};
-use coscatter_base::{BlockId, Rank};
+use coscatter_base::{BlockId, Rank, Time};
 use coscatter_channel::Mail;
 use std::time::Duration;
 
@@ -36,9 +36,14 @@ impl Vacancies {
     }
 
     /// The answer to a post, if that is a question.
-    pub fn answer_post(bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) -> Option<Vec<u8>> {
+    pub fn answer_post(
+        &mut self,
+        now: Time,
+        bytes: &[u8],
+        is_settled: impl Fn(BlockId) -> bool,
+    ) -> Option<Vec<u8>> {
         let (id, number, message): (u64, u64, Message) = decode(bytes).ok()?;
-        let Message::Ask(owners, blocks) = message else { return None };
-        Some(encode(&(id, number, holds(owners, &blocks, is_settled))))
+        let Message::Ask(question) = message else { return None };
+        Some(encode(&(id, number, Message::Holds(self.holder.answer(now, question, is_settled)))))
     }
 }

@@ -1,7 +1,8 @@
 //! What a rank does for a spare machine: it answers offers, and says which blocks it holds.
 
 use super::Node;
-use coscatter_base::{Malformed, Rank, Time};
+use crate::blocks::Results;
+use coscatter_base::{BlockId, Malformed, Rank, Time};
 use coscatter_control::{Offer, Reply};
 use std::net::SocketAddr;
 
@@ -21,6 +22,19 @@ impl Node {
     }
 
     pub(super) fn vacancy_message(&mut self, from: Rank, body: &[u8]) -> Result<(), Malformed> {
-        self.control.vacancy_message(&mut self.mail, (from, body), |id| self.results.is_settled(id))
+        let is_settled = is_settled(&self.results, self.control.rereads_since());
+        let result = self.control.vacancy_message(&mut self.mail, (from, body), is_settled);
+        self.results.reread(self.control.rereads_since());
+        result
     }
+
+    /// Takes in any post, which may be such a message.
+    pub(super) fn post(&mut self, post: &[u8]) {
+        self.control.post(&mut self.mail, post, is_settled(&self.results, self.control.rereads_since()));
+        self.results.reread(self.control.rereads_since());
+    }
+}
+
+fn is_settled(results: &Results, reread_since: Time) -> impl Fn(BlockId) -> bool {
+    move |id| results.has_reread_since(reread_since) && results.is_settled(id)
 }

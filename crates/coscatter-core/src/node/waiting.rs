@@ -28,6 +28,7 @@ impl Node {
             None if self.control.is_recovery() => "founding",
             None => "joining",
             Some(_) if !self.results.has_caught_up() => "catching up",
+            Some(_) if self.control.holds_calls(&self.mail) => "held for a drain",
             Some(current) => current.stage(),
         };
         // The news can be a heartbeat old, but there is no plan before all have called.
@@ -60,7 +61,8 @@ impl Node {
         let is_usual = waited < self.settings.timeout.saturating_mul(12);
         let is_missing =
             [&status.unreachable, &status.catching_up, &status.late].iter().any(|ranks| !ranks.is_empty());
-        if !self.control.cannot_save() && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
+        let is_own_cause = self.control.cannot_save() || self.control.holds_calls(&self.mail);
+        if !is_own_cause && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
             return;
         }
         self.warned = (round, waited);

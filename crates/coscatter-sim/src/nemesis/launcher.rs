@@ -3,6 +3,7 @@
 use crate::agenda::{Draw, Pid, ms};
 use crate::disk::Disk;
 use crate::job::{Exit, Job};
+use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Rank, Roster, Stop, Time};
 use coscatter_control::{Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
@@ -209,6 +210,13 @@ pub(super) fn kept_blocks(job: &Job) -> Vec<BlockId> {
 }
 
 /// How many ranks' newest processes have a block on their disks.
+///
+/// Where all machines have launchers, a successor that has died before it joined leaves the rank to its predecessor.
 pub(super) fn holders(job: &Job, id: &BlockId) -> usize {
-    job.judge.witnesses.iter().filter(|it| job.processes[it.pid].disk.image.sealed.contains_key(id)).count()
+    let is_taken_back =
+        |pid: Pid| job.scenario.fault_mix == FaultMix::Moves && job.processes[pid].node.is_none();
+    let ranks = job.judge.witnesses.iter().zip(&job.judge.enrolled);
+    let pids =
+        ranks.map(|(newest, member)| member.filter(|_| is_taken_back(newest.pid)).unwrap_or(newest.pid));
+    pids.filter(|&pid| job.processes[pid].disk.image.sealed.contains_key(id)).count()
 }
