@@ -167,6 +167,28 @@ def test_status_names_a_late_rank_in_lines_like_those_shown(shell):
     assert output.startswith(shown[0].partition(", as rank")[0])
 
 
+FLAKY = """
+class Flaky:
+    def __init__(self, world): self.world, self.failing = world, {"last_checkpoint", "restore"}
+    def __getattr__(self, name):
+        def read(*args, **keywords):
+            if name in self.failing: raise coscatter.Unavailable(self.failing.remove(name))
+            return getattr(self.world, name)(*args, **keywords)
+        return read if name in self.failing and self.world.rank == 0 else getattr(self.world, name)
+world = Flaky(coscatter.join())
+"""
+
+
+def test_the_program_that_resumes_stays_in_step_when_one_ranks_read_is_unavailable(shell, tmp_path):
+    program, start = example("docs/recovery.md", "# tide.py"), "def run(world):\n"
+    program = program.replace(start, start + "    world.shared([0])\n").replace(
+        "world = coscatter.join()\n", FLAKY
+    )
+    assert "Flaky" in program and "shared" in program
+    (tmp_path / "tide.py").write_text(program)
+    shell(2 * example("docs/recovery.md", "--max-restarts"))
+
+
 @pytest.mark.parametrize("resizes", [False, True])
 def test_the_program_that_resumes_ends_with_the_same_bits_after_a_kill(resizes, shell, tmp_path):
     program, step = example("docs/recovery.md", "# tide.py"), "        step += 1\n"
