@@ -72,11 +72,15 @@ impl World {
                 "cannot open round {round}: its grid has a gap where this rank has cells"
             )));
         }
-        // An empty box needs only the first index, which follows a block's values.
-        owners.extend(owners.is_empty().then(|| self.rank() % stored.ranks()));
+        // The first index follows a block's values. It is this rank's own, or for a new rank that of any owner.
+        let namesake = self.rank() % stored.ranks();
+        if owners.is_empty() || (namesake == self.rank() && !owners.contains(&namesake)) {
+            owners.push(namesake);
+        }
         let (mut values, mut first_index) = (Vec::new(), None);
         for owner in owners {
-            first_index = first_index.or(self.sift(record, (stored, owner), layout, &mut values)?);
+            let its = self.sift(record, (stored, owner), layout, &mut values)?;
+            first_index = if owner == self.rank() { its } else { first_index.or(its) };
         }
         values.sort_unstable_by_key(|(place, _)| *place);
         let mut block =

@@ -100,7 +100,8 @@ impl<T: Element> Scattered<T> {
         let boxes = (0..stored.ranks()).map(|rank| stored.box_of(rank));
         let as_grid = (self.layout.is_grid() && !stored.is_grid())
             .then(|| Layout::grid(stored.shape(), boxes, stored.order()));
-        let stored = as_grid.and_then(Result::ok).unwrap_or(stored).periodic(self.layout.periods());
+        let as_grid = as_grid.and_then(Result::ok).map(|grid| grid.with_components(stored.components()));
+        let stored = as_grid.unwrap_or(stored).periodic(self.layout.periods());
         Scattered { stored_layout: Some(stored.into()), ..self }
     }
 

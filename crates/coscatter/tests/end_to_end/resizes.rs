@@ -280,3 +280,31 @@ fn no_new_job_begins_beside_the_stores_of_another_size_though_no_rank_has_its_ol
     drop(hanging);
     machines.run("bbccdd", true, |world| step(world, 1));
 }
+
+#[test]
+fn a_rank_counts_from_its_own_first_index_in_a_block_that_other_ranks_had() {
+    let machines = Machines(tempdir().unwrap());
+    machines.run("abc", false, |world| {
+        let first = 10 * world.rank() as u64;
+        let options = Options::new().first_index(first);
+        world.scatter_with(&Layout::blocks(6, 3), Sum, &[first + 5], &[1], options).unwrap();
+    });
+    machines.run("abc", true, |world| {
+        let layout = Layout::ranges([0..1, 1..2, 2..6]).unwrap();
+        let opened = world.open::<i32>(world.last_committed().unwrap().round, &layout).unwrap();
+        assert_eq!(opened.read(&[10 * world.rank() + 5]).unwrap(), [3]);
+    });
+}
+
+#[test]
+fn a_linear_result_that_is_opened_as_a_grid_is_read_with_all_its_components() {
+    let machines = Machines(tempdir().unwrap());
+    machines.run("abc", false, |world| {
+        world.scatter(&Layout::blocks(12, 3).with_components(3), Sum, &[11], &[1, 2, 3]).unwrap();
+    });
+    machines.run("ab", true, |world| {
+        let grid = Layout::even_grid([12], [2], Order::C).unwrap().with_components(3);
+        let opened = world.open::<i32>(world.last_committed().unwrap().round, &grid).unwrap();
+        assert_eq!(opened.read(&[11, 1]).unwrap(), [3, 6, 9, 0, 0, 0]);
+    });
+}
