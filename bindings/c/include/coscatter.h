@@ -435,7 +435,8 @@ coscatter_status coscatter_accumulate_refuse(struct coscatter_accumulation **wri
 
 // Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
 // same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
-// It stores nothing. A few values take one round, and many take two. If one rank is left in doubt, all must call again.
+// It stores nothing. A few values take one round, and many take two. The round that is in doubt has the outcome of the whole call.
+// If that has committed, the other ranks have gone on, and this one has no values: do not call again alone.
 coscatter_status coscatter_allreduce(const struct coscatter_world *world,
                                      coscatter_op op,
                                      struct coscatter_array values,
@@ -573,7 +574,7 @@ coscatter_status coscatter_halo_new(const struct coscatter_world *world,
                                     struct coscatter_halo **halo);
 
 // Collective: makes the halo of arrays with an item, or a row of them, for each of the integer `ids`. Equal ids, here
-// or on other ranks, name the same node. It is three rounds, and after an error on any rank all must call it again.
+// or on other ranks, name the same node. It is three rounds. After COSCATTER_IN_DOUBT, call it again at once.
 // A rank that is restarted alone cannot call it, since the others don't.
 coscatter_status coscatter_shared_new(const struct coscatter_world *world,
                                       struct coscatter_array ids,

@@ -60,7 +60,7 @@ pub unsafe extern "C" fn coscatter_halo_new(
 }
 
 /// Collective: makes the halo of arrays with an item, or a row of them, for each of the integer `ids`. Equal ids, here
-/// or on other ranks, name the same node. It is three rounds, and after an error on any rank all must call it again.
+/// or on other ranks, name the same node. It is three rounds. After COSCATTER_IN_DOUBT, call it again at once.
 /// A rank that is restarted alone cannot call it, since the others don't.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_shared_new(
@@ -189,7 +189,8 @@ pub unsafe extern "C" fn coscatter_halo_resume(
         let halo =
             with_options(&given(halo, "halo")?.0, Some(&Options { deadline_s, ..Options::default() }))?;
         // SAFETY: the fields are valid during this call.
-        Ok(halo.resume(unsafe { fields_of((fields, count)) }?).map(drop)?)
+        let mut fields = unsafe { fields_of((fields, count)) };
+        Ok(halo.resume_with(fields.as_deref_mut().map_err(|why| why.clone())).map(drop)?)
     })
 }
 
@@ -221,7 +222,7 @@ unsafe fn fields_of<'a>((fields, count): (*const Field, usize)) -> Checked<Vec<F
         writeable(first).map_err(|why| why.replace("`values`", "a field"))?;
         let axes = field.shape.into_iter().zip(field.strides).take(dimensions).collect();
         // SAFETY: the caller vouches for the items.
-        Ok(unsafe { FieldMut::from_raw(field.data.cast(), (item.ty(), item.parts()), axes) })
+        Ok(unsafe { item.field(field.data.cast(), axes) })
     };
     // SAFETY: the caller vouches for the list.
     unsafe { args::items(fields, count, "fields")?.as_ref() }.iter().enumerate().map(checked).collect()

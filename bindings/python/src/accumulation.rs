@@ -1,13 +1,13 @@
 //! Writes that the caller adds as it goes.
 
-use crate::errors::{add_cause, converted, raise, usage};
+use crate::errors::{add_cause, converted, describe, raise, usage};
 use crate::layout::Layout;
 use crate::on_demand::{Writes, item_named};
 use crate::output::Output;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
 use crate::{convert, waiting};
-use coscatter::{Fault, Item, Op, World, with_element};
+use coscatter::{Item, Op, World, with_element};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -27,6 +27,7 @@ trait Open: Send {
     /// A complaint about the arguments, or else what the library said.
     fn add(&mut self, cells: Argument, values: Argument) -> PyResult<PyResult<()>>;
     fn refuse(&mut self, why: &str) -> coscatter::Error;
+    fn refuse_unheard(&mut self, why: &str);
     fn finish(self: Box<Self>) -> coscatter::Result<Scattered>;
 }
 
@@ -45,6 +46,10 @@ impl<T: Value> Open for Typed<T> {
 
     fn refuse(&mut self, why: &str) -> coscatter::Error {
         self.writes.refuse(why)
+    }
+
+    fn refuse_unheard(&mut self, why: &str) {
+        self.writes.refuse_unheard(why);
     }
 
     fn finish(mut self: Box<Self>) -> coscatter::Result<Scattered> {
@@ -127,13 +132,8 @@ impl Accumulation {
         let Some(mut open) = self.open()?.take().filter(|_| error.is_instance_of::<PyException>()) else {
             return Ok(());
         };
-        // The block's own exception stands for bad input. Any other failure, such as a restart, must be seen.
-        let (why, text) = (format!("{error:?}"), error.to_string());
-        waiting::blocking(kind.py(), || match open.refuse(&why) {
-            ended if ended.to_string() == text || matches!(ended.fault(), Some(Fault::BadInput { .. })) => {
-                Ok(())
-            }
-            ended => Err(ended),
-        })
+        let py = kind.py();
+        let why = describe(py, || error.repr())?;
+        waiting::until_interrupted(py, || open.refuse_unheard(&why)).1.map_or(Ok(()), Err)
     }
 }

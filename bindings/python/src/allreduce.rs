@@ -24,7 +24,7 @@ pub(crate) fn allreduce(world: &World, op: Argument, values: Argument, keywords:
 
 fn reduce<T: Value>(world: &World, op: Op, values: &Array, keywords: Keywords) -> Reduced {
     let (py, options, lent) = (values.numbers().py(), keywords.options(values.item)?, values.lend::<T>()?);
-    let numbers = lent.as_ref();
-    let all = waiting::blocking(py, || world.allreduce_with(op, numbers, options));
+    let array = (lent.as_ref(), values.shape());
+    let all = waiting::blocking(py, || world.allreduce_shaped(op, array, options));
     Ok(all.map(|all| PyArray1::from_vec(py, all).into_any().unbind()))
 }

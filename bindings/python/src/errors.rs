@@ -3,7 +3,7 @@
 use coscatter::{Error, Fault, Rank, Round};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyString, PyTuple};
 
 pub(crate) fn raise(error: Error) -> PyErr {
     Python::attach(|py| exception(py, &error).map_or_else(|trouble| trouble, PyErr::from_value))
@@ -89,4 +89,13 @@ pub(crate) fn add_cause(py: Python<'_>, error: &PyErr, complaint: PyErr) {
     if !complaint.is_instance(py, &usage("").get_type(py)) {
         error.set_cause(py, Some(complaint));
     }
+}
+
+/// The text that `show` makes of an exception. Python runs signal handlers meanwhile, and what they raise is the error.
+pub(crate) fn describe<'py>(
+    py: Python<'py>,
+    show: impl FnOnce() -> PyResult<Bound<'py, PyString>>,
+) -> PyResult<String> {
+    let text = converted(py, show)?;
+    Ok(text.map_or("an exception that cannot be shown".into(), |text| text.to_string_lossy().into_owned()))
 }

@@ -1,7 +1,7 @@
 //! Ghost cells and shared nodes.
 
 use crate::arrays::{Array, item_of, with_index};
-use crate::errors::{add_cause, converted, raise, unless_unfit, usage};
+use crate::errors::{add_cause, converted, describe, is_complaint, raise, unless_unfit, usage};
 use crate::locking::lock;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
@@ -11,13 +11,13 @@ use numpy::prelude::*;
 use numpy::{PyArray1, PyUntypedArray};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyString, PyTuple};
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
 
 /// The ghost cells of a grid, from `World.halo`, or the nodes that ranks share, from `World.shared`.
 ///
 /// A field is a writeable array with any strides. It has the shape of this rank's box with its ghosts, or a row for each id,
-/// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none an empty array.
+/// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none, or for an empty box, an array with no items.
 /// Each call is one round, for any number of fields of one dtype, and stores nothing.
 /// It changes the fields only if it raises nothing, so a call that failed can be made again.
 #[pyclass(frozen, module = "coscatter")]
@@ -25,9 +25,15 @@ pub(crate) struct Halo {
     halo: coscatter::Halo,
     /// The world's.
     deadline: Option<Duration>,
+    left: Arc<Left>,
 }
 
+/// The rounds whose blocks an exception has ended since their halo's last call. Locked only with the GIL, and around no Python code.
+type Left = Mutex<Vec<Py<PendingHalo>>>;
+
 /// An open round of a halo. As a context manager, it is waited for at the end of the block.
+///
+/// If an exception ends the block, the round goes on, and the fields stay as they are until its `wait` or the halo's `resume`.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct PendingHalo {
     /// The round, and once that has been waited for, how it ended. Locked only without the GIL.
@@ -35,6 +41,8 @@ pub(crate) struct PendingHalo {
     fields: Py<PyTuple>,
     deadline: Option<Duration>,
     process: u32,
+    began: Instant,
+    left: Weak<Left>,
 }
 
 impl Halo {
@@ -55,7 +63,7 @@ impl Halo {
         let periodic =
             if periodic.is_some() { grid::periodic(periodic, axes)? } else { layout.periods().into() };
         let halo = ghosts.py().detach(|| world.halo(layout, layers, periodic)).map_err(raise)?;
-        Ok(Halo { halo, deadline })
+        Ok(Halo { halo, deadline, left: Arc::default() })
     }
 
     /// A complaint about the `ids`, or else how the rounds ended.
@@ -75,21 +83,42 @@ impl Halo {
         if ids.shape().len() != 1 {
             return Err(usage(format!("ids has shape {:?}, but must have one dimension", ids.shape())));
         }
-        Ok(with_index!(ids.ty, meet(world, &ids))?.map(|halo| Halo { halo, deadline }))
+        Ok(with_index!(ids.ty, meet(world, &ids))?.map(|halo| Halo { halo, deadline, left: Arc::default() }))
     }
 
     fn exchange(&self, op: Option<Argument>, fields: &Bound<PyTuple>, keywords: Keywords) -> PyResult<()> {
         let py = fields.py();
         match self.arguments(op, fields, keywords)? {
-            Ok((halo, op, mut all)) => waiting::blocking(py, || halo.exchange(op, &mut all.0).map(drop)),
+            Ok((halo, op, mut all)) => self.call(py, || halo.exchange(op, &mut all.0).map(drop)),
             Err(complaint) => {
                 let why = complaint.value(py).to_string();
                 let halo =
                     keywords.deadline_if_sound().map_or(self.halo.clone(), |it| self.halo.deadline(it));
-                waiting::blocking(py, || Err(halo.refuse(&why)))
-                    .inspect_err(|it| add_cause(py, it, complaint))
+                self.call(py, || Err(halo.refuse(&why))).inspect_err(|it| add_cause(py, it, complaint))
             }
         }
+    }
+
+    /// Makes a collective call. Unless that is turned away, it replaces the rounds that were left.
+    fn call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce() -> coscatter::Result<T> + Send,
+    ) -> PyResult<T> {
+        let (ended, interrupt) = waiting::until_interrupted(py, call);
+        if !matches!(ended, Err(coscatter::Error::Usage(_))) {
+            let _replaced = std::mem::take(&mut *lock(&self.left));
+        }
+        interrupt.map_or_else(|| ended.map_err(raise), Err)
+    }
+
+    /// The oldest round that was left and is still open, unless one is in doubt.
+    fn oldest_left(&self, py: Python<'_>) -> PyResult<Option<Py<PendingHalo>>> {
+        if self.halo.has_doubt().map_err(raise)? {
+            return Ok(None);
+        }
+        let left = Vec::from_iter(lock(&self.left).iter().map(|it| it.clone_ref(py)));
+        Ok(left.into_iter().filter(|it| it.get().is_open(py)).min_by_key(|it| it.get().began))
     }
 
     fn begin_exchange(
@@ -101,11 +130,15 @@ impl Halo {
         let (py, deadline) = (fields.py(), keywords.deadline_if_sound().or(self.deadline));
         let stay = waiting::for_room(py, deadline, |patience| self.halo.await_dropped(patience))?;
         let open = match self.arguments(op, fields, keywords)? {
-            Ok((halo, op, mut all)) => py.detach(|| halo.begin_exchange(stay, Ok((op, &mut all.0)))),
-            Err(complaint) => self.halo.begin_exchange(stay, Err(complaint.value(py).to_string())),
+            Ok((halo, op, mut all)) => self.call(py, || halo.begin_exchange(stay, Ok((op, &mut all.0)))),
+            Err(complaint) => {
+                let why = complaint.value(py).to_string();
+                self.call(py, || self.halo.begin_exchange(stay, Err(why)))
+            }
         };
-        let (state, fields) = (Mutex::new((Some(open.map_err(raise)?), Ok(()))), fields.clone().unbind());
-        Ok(PendingHalo { state, fields, deadline, process: std::process::id() })
+        let (state, fields) = (Mutex::new((Some(open?), Ok(()))), fields.clone().unbind());
+        let (began, left) = (Instant::now(), Arc::downgrade(&self.left));
+        Ok(PendingHalo { state, fields, deadline, process: std::process::id(), began, left })
     }
 
     /// The inner error is about the arguments: see [`converted`].
@@ -159,10 +192,20 @@ impl<'py> Fields<'py> {
             let item = item.ok_or_else(unfit)?;
             let axes = array.shape().iter().copied().zip(array.strides().iter().copied()).collect();
             // SAFETY: NumPy neither frees nor resizes an array to which we hold a reference.
-            fields.0.push(unsafe { FieldMut::from_raw(object.data.cast(), (item.ty(), item.parts()), axes) });
+            let array = unsafe { item.field(object.data.cast(), axes) };
+            fields.0.push(array.whole(!given.get_item(nth)?.is_instance_of::<PyList>()));
             fields.1.push(field);
         }
         Ok(fields)
+    }
+
+    /// For the fields that are to take an outcome, which a round that was refused does not look at.
+    fn or_complaint(given: &Bound<'py, PyTuple>) -> PyResult<Result<Self, String>> {
+        let py = given.py();
+        match Fields::new(given) {
+            Err(why) if is_complaint(py, &why) => describe(py, || why.value(py).str()).map(Err),
+            fields => fields.map(Ok),
+        }
     }
 }
 
@@ -221,14 +264,20 @@ impl Halo {
     }
 
     /// Waits again for this halo's oldest round that was left in doubt, and changes the fields if it committed.
+    /// With none, it waits for the oldest whose `with` block an exception has ended.
     ///
     /// Call it before any other collective call. If it raises RoundFailed, the next call is the retry.
     #[pyo3(signature = (*fields, deadline = None))]
     fn resume(&self, fields: &Bound<'_, PyTuple>, deadline: Option<f64>) -> PyResult<()> {
         let deadline = deadline.map(convert::duration).transpose()?;
+        let py = fields.py();
+        if let Some(left) = self.oldest_left(py)? {
+            return left.get().wait_with(fields, deadline.or(self.deadline));
+        }
         let halo = deadline.map_or(self.halo.clone(), |it| self.halo.deadline(it));
-        let Fields(all, _alive) = Fields::new(fields)?;
-        waiting::blocking(fields.py(), || halo.resume(all).map(drop))
+        let mut fields = Fields::or_complaint(fields)?;
+        let all = fields.as_mut().map(|it| &mut it.0[..]).map_err(|why| why.clone());
+        waiting::blocking(py, || halo.resume_with(all).map(drop))
     }
 
     /// The memory that it holds between rounds. It is the program's own, outside the budget.
@@ -249,6 +298,26 @@ impl PendingHalo {
             self.state().is_none_or(|state| state.0.as_ref().is_none_or(|open| open.ready_within(slice)))
         })
     }
+
+    fn is_open(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.state().is_some_and(|state| state.0.is_some()))
+    }
+
+    fn wait_with(&self, fields: &Bound<'_, PyTuple>, deadline: Option<Duration>) -> PyResult<()> {
+        let py = fields.py();
+        coscatter::check_not_in_callback().map_err(raise)?;
+        self.poll(py, deadline)?;
+        let mut fields = Fields::or_complaint(fields)?;
+        let all = fields.as_mut().map(|it| &mut it.0[..]).map_err(|why| why.clone());
+        let ended = py.detach(|| {
+            let (open, outcome) = &mut *self.state()?;
+            if open.is_some() {
+                *outcome = coscatter::PendingHalo::wait_in(open, all, Some(Duration::ZERO)).map(drop);
+            }
+            Some(outcome.clone())
+        });
+        ended.ok_or_else(|| usage("this round belongs to the process that began it"))?.map_err(raise)
+    }
 }
 
 #[pymethods]
@@ -264,26 +333,24 @@ impl PendingHalo {
     /// After Ctrl-C the round is still open, and can be waited for again.
     #[pyo3(signature = (deadline = None))]
     fn wait(&self, py: Python<'_>, deadline: Option<f64>) -> PyResult<()> {
-        coscatter::check_not_in_callback().map_err(raise)?;
-        self.poll(py, deadline.map(convert::duration).transpose()?.or(self.deadline))?;
-        let mut fields = Fields::new(self.fields.bind(py));
-        let all = fields.as_mut().map(|it| &mut it.0[..]).map_err(|why| why.value(py).to_string());
-        let ended = py.detach(|| {
-            let (open, outcome) = &mut *self.state()?;
-            if open.is_some() {
-                *outcome = coscatter::PendingHalo::wait_in(open, all, Some(Duration::ZERO)).map(drop);
-            }
-            Some(outcome.clone())
-        });
-        ended.ok_or_else(|| usage("this round belongs to the process that began it"))?.map_err(raise)
+        self.wait_with(self.fields.bind(py), deadline.map(convert::duration).transpose()?.or(self.deadline))
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
         this
     }
 
-    fn __exit__(&self, kind: Argument, _error: Argument, _traceback: Argument) -> PyResult<()> {
-        let is_open = kind.py().detach(|| self.state().is_some_and(|state| state.0.is_some()));
-        if kind.is_none() && is_open { self.wait(kind.py(), None) } else { Ok(()) }
+    fn __exit__(this: Py<Self>, kind: Argument, _error: Argument, _traceback: Argument) -> PyResult<()> {
+        let (py, round) = (kind.py(), this.get());
+        if !round.is_open(py) {
+            return Ok(());
+        } else if kind.is_none() {
+            return round.wait(py, None);
+        }
+        py.detach(|| round.state().and_then(|state| state.0.as_ref().map(coscatter::PendingHalo::set_aside)));
+        if let Some(left) = round.left.upgrade() {
+            lock(&left).push(this);
+        }
+        Ok(())
     }
 }

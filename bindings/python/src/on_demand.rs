@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, Lent, dtype_of, item_of};
 use crate::cells;
-use crate::errors::{raise, usage};
+use crate::errors::{describe, raise, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::output::Output;
@@ -14,6 +14,7 @@ use coscatter::{Accumulation, Chunk, Item, Type, World, with_element};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -59,7 +60,16 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     let (callback, raised) = (call.callback.as_unbound(), Mutex::new(None));
     let make = |range, out: &mut Chunk<i64, T>| {
         let error = make(callback, (layout, item), range, out).err()?;
-        Some(lock(&raised).insert(error).to_string())
+        Python::attach(|py| {
+            let text = describe(py, || {
+                PyString::new(py, "{0.__class__.__qualname__}: {0!s}")
+                    .call_method1("format", (error.value(py),))?
+                    .str()
+            });
+            let complaint = text.as_deref().unwrap_or("it was interrupted").to_owned();
+            *lock(&raised) = Some(text.err().unwrap_or(error));
+            Some(complaint)
+        })
     };
     let round = (&item.flat_layout(layout), op, options);
     let (fed, interrupt) = waiting::until_interrupted(py, || world.feed(round, items.unwrap_or(0), make));

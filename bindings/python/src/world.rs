@@ -245,7 +245,7 @@ impl World {
 
     /// Collective: the halo of arrays with a row for each of the integer `ids`. Equal ids, here or on other ranks, name the same node.
     ///
-    /// It is three rounds, and after an error on any rank all must call it again. A rank that is restarted alone cannot call it.
+    /// It is three rounds. After InDoubt or Ctrl-C, call it again at once. A rank that is restarted alone cannot call it.
     fn shared(&self, ids: Argument) -> PyResult<Halo> {
         let world = self.joined()?;
         self.unless_refused(ids.py(), Keywords::default(), || Halo::of_nodes((&world, self.deadline), ids))?
@@ -253,6 +253,7 @@ impl World {
 
     /// Collective: `Layout.grid`, in which this rank names only its own `box`, or a list of them. It fails on all ranks if boxes overlap,
     /// leave a gap or stick out. A rank that is restarted alone cannot call it, since the others don't.
+    /// After InDoubt or Ctrl-C, call it again at once.
     #[pyo3(signature = (shape, r#box, *, order = None, periodic = None, components = None, gaps = None))]
     fn grid<'py>(
         &self,
@@ -310,7 +311,8 @@ impl World {
     /// Collective: merges the `values` of all ranks, item by item, and gives every rank the result, in the same shape.
     ///
     /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two.
-    /// If one rank is left in doubt, all must call again.
+    /// The round that is in doubt has the outcome of the whole call. If that has committed, the other ranks
+    /// have gone on, and this one has no values: do not call again alone. The same holds after Ctrl-C.
     #[pyo3(signature = (op, values, *, tag = None, deadline = None))]
     fn allreduce<'py>(
         &self,
@@ -343,6 +345,7 @@ impl World {
     }
 
     /// Collective: whether the job wants a checkpoint now, because a host is to be drained. It is the same on all ranks.
+    /// After InDoubt or Ctrl-C, call it again at once.
     fn wants_checkpoint(&self, py: Python<'_>) -> PyResult<bool> {
         let world = self.joined()?;
         waiting::blocking(py, move || world.wants_checkpoint())

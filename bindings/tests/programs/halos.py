@@ -16,6 +16,8 @@ def numbers(rank, shape):
 
 
 def padded_shape(grid, rank, ghosts):
+    if any(axis.start == axis.stop for axis in grid.box(rank)):
+        return (0,) * len(ghosts)
     return tuple(
         axis.stop - axis.start + 2 * layers for axis, layers in zip(grid.box(rank), ghosts, strict=True)
     )

@@ -22,7 +22,7 @@ const SPEC: Spec = Spec {
     components: 1,
     layout: 0,
     is_unstored: false,
-    halo: None,
+    purpose: None,
 };
 
 /// Ids are random, and break ties between equal numbers. The worst luck is that the older epoch wins.

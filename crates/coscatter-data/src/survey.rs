@@ -3,7 +3,9 @@
 use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
 use crate::plan::{Exponents, Finishes, Sample, Summary};
-use coscatter_base::{CheckpointSpec, Fault, Field, HaloSpec, Host, Layout, Op, Rank, Round, Spec, Topology};
+use coscatter_base::{
+    CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec, Topology,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -18,32 +20,67 @@ pub enum Intent {
     /// The end of the job.
     Close,
     /// A gather of this kind.
-    Gather(Spec),
+    Gather(Spec, Option<Purpose>),
     /// A checkpoint of this kind.
     Checkpoint(CheckpointSpec),
     /// A scatter of this kind that is not to be stored.
-    Unstored(Spec),
-    /// Such a scatter, for a halo.
-    Halo(Spec, HaloSpec),
+    Unstored(Spec, Option<Purpose>),
 }
 
 impl Intent {
-    /// That of a scatter. A spec is sent without `is_unstored` and `halo`.
+    /// That of a scatter. A spec is sent without `is_unstored` and `purpose`.
     pub fn scatter(spec: Spec) -> Intent {
-        let sent = Spec { is_unstored: false, halo: None, ..spec };
-        match spec.halo {
-            Some(halo) => Intent::Halo(sent, halo),
-            None if spec.is_unstored => Intent::Unstored(sent),
-            None => Intent::Scatter(sent),
+        let sent = Spec { is_unstored: false, purpose: None, ..spec };
+        if spec.is_unstored { Intent::Unstored(sent, spec.purpose) } else { Intent::Scatter(sent) }
+    }
+
+    /// That of a gather.
+    pub fn gather(spec: Spec) -> Intent {
+        Intent::Gather(Spec { purpose: None, ..spec }, spec.purpose)
+    }
+
+    /// The same for a caller that has not divided its values among axes or fields.
+    fn flat(mut self) -> Intent {
+        if let Intent::Unstored(_, Some(purpose)) | Intent::Gather(_, Some(purpose)) = &mut self {
+            purpose.shape = None;
+        }
+        self
+    }
+
+    /// The first part in which two calls of one kind differ, with both values in words.
+    fn difference(self, other: Intent) -> Option<(Field, [String; 2])> {
+        match (self, other) {
+            (Intent::Scatter(its), Intent::Scatter(others)) => its.difference(&others),
+            (Intent::Unstored(its, call), Intent::Unstored(others, theirs))
+            | (Intent::Gather(its, call), Intent::Gather(others, theirs)) => {
+                match [call, theirs].map(|it| it.map(|it| it.call)) {
+                    [Some(Collective::Allreduce { .. }), Some(Collective::Allreduce { .. })]
+                        if call != theirs =>
+                    {
+                        Some((Field::Layout, [self.name(), other.name()]))
+                    }
+                    _ if call != theirs => None,
+                    [Some(Collective::Halo(_)), _] if its.layout != others.layout => {
+                        let show =
+                            |it: Spec| format!("{:x} (a halo's grid and ghosts, or its ids)", it.layout);
+                        Some((Field::Layout, [its, others].map(show)))
+                    }
+                    _ => its.difference(&others),
+                }
+            }
+            (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
+            _ => None,
         }
     }
 
     fn name(self) -> String {
         let name = match self {
             Intent::Scatter(_) => "scatter",
-            Intent::Unstored(_) => "unstored scatter",
-            Intent::Halo(_, halo) => return halo.to_string(),
-            Intent::Gather(_) => "gather",
+            Intent::Unstored(_, Some(purpose)) | Intent::Gather(_, Some(purpose)) => {
+                return purpose.to_string();
+            }
+            Intent::Unstored(..) => "unstored scatter",
+            Intent::Gather(..) => "gather",
             Intent::Close => "close",
             Intent::Checkpoint(_) => "checkpoint",
         };
@@ -152,7 +189,7 @@ impl Report {
         };
         if topology.local_rank(rank) == 0 {
             let is_float_sum = |spec: Spec| spec.op == Op::Sum && spec.ty.is_float();
-            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec) | Intent::Unstored(spec)) if is_float_sum(spec));
+            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec) | Intent::Unstored(spec, _)) if is_float_sum(spec));
             let host = topology.host(rank);
             let own =
                 self.sample.take().map(|all| Summary::of_host(&all, host, layout, topology, remainders));
@@ -172,25 +209,19 @@ impl Report {
         if let Some(fault) = self.fault.as_ref().filter(|fault| !is_side_effect(fault)) {
             return Err(fault.clone());
         }
-        let (most, odd) = match self.camps[..] {
-            [] => return Err(Fault::Inconsistent { rank: Rank(0), what: "an empty report".into() }),
-            [all] => return Ok(all.intent),
-            [most, .., odd] => (most, odd),
+        let goes_with_another = |flat: &Camp| {
+            self.camps.iter().any(|it| it.intent != flat.intent && it.intent.flat() == flat.intent)
         };
-        let difference = match (odd.intent, most.intent) {
-            (Intent::Scatter(its), Intent::Scatter(others))
-            | (Intent::Unstored(its), Intent::Unstored(others))
-            | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
-            (Intent::Halo(its, call), Intent::Halo(others, same)) if call == same => {
-                let show = |spec: Spec| format!("{:x} (a halo's grid and ghosts, or its ids)", spec.layout);
-                let halos = (its.layout != others.layout).then(|| (Field::Layout, [its, others].map(show)));
-                halos.or_else(|| its.difference(&others))
-            }
-            (Intent::Checkpoint(its), Intent::Checkpoint(others)) => its.difference(&others),
-            _ => None,
+        let mut camps = self.camps.iter().filter(|camp| !goes_with_another(camp));
+        let (most, odd) = match (camps.next(), camps.next_back()) {
+            (None, _) => return Err(Fault::Inconsistent { rank: Rank(0), what: "an empty report".into() }),
+            (Some(all), None) => return Ok(all.intent),
+            (Some(most), Some(odd)) => (most, odd),
         };
-        let (field, [its, others]) =
-            difference.unwrap_or((Field::Call, [odd.intent.name(), most.intent.name()]));
+        let (field, [its, others]) = odd
+            .intent
+            .difference(most.intent)
+            .unwrap_or((Field::Call, [odd.intent.name(), most.intent.name()]));
         Err(Fault::Mismatch { rank: odd.lowest, field, its, other: most.lowest, others })
     }
 

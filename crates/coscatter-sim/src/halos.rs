@@ -8,7 +8,7 @@ use crate::reference::{self, Batch};
 use crate::scenario::Scenario;
 use anyhow::{Result, anyhow, ensure};
 use coscatter_base::{Host, Layout, Op, Order, Rank, Round, Spec, mix};
-use coscatter_core::halo::{FieldMut, Fields, Halo, Lists, Rendezvous};
+use coscatter_core::halo::{FieldMut, Fields, Halo, Lists, Parts, Rendezvous};
 use coscatter_core::node::Call;
 use coscatter_data::combine::Block;
 use fastrand::Rng;
@@ -52,7 +52,8 @@ impl Mesh {
         let (mut all, claims): (Vec<_>, _) = nodes.iter().map(begin).unzip();
         let told = all.iter().zip(deliver(claims)).map(|(it, lists)| it.introduce(lists).unwrap()).collect();
         let slots = all.iter_mut().zip(deliver(told)).map(|(it, lists)| it.allot(lists).unwrap()).collect();
-        all.swap_remove(rank).finish(deliver(slots).nth(rank).unwrap())
+        let allotments: Lists = deliver(slots).nth(rank).unwrap();
+        all.swap_remove(rank).finish(allotments.into_iter().flatten())
     }
 
     /// For each place in each of a rank's arrays: the cell that it stands for, if any, and whether it is a ghost.
@@ -65,6 +66,9 @@ impl Mesh {
     }
 
     fn places_in(grid: &Layout, its: &[Range<u64>], ghosts: &[u64]) -> Vec<Option<(u64, bool)>> {
+        if its.iter().any(Range::is_empty) {
+            return Vec::new();
+        }
         let mut axes = Vec::from_iter(0..ghosts.len());
         if grid.order() == Order::C {
             axes.reverse();
@@ -77,7 +81,7 @@ impl Mesh {
                 offset /= extent(axis);
             }
             let is_ghost = point.iter().zip(its).any(|(&at, range)| !range.contains(&(at as u64)));
-            grid.cell_at(point).filter(|_| !its.iter().any(Range::is_empty)).map(|cell| (cell, is_ghost))
+            grid.cell_at(point).map(|cell| (cell, is_ghost))
         };
         (0..axes.iter().map(|&axis| extent(axis)).product()).map(place).collect()
     }
@@ -168,7 +172,9 @@ impl HaloRound {
     /// Checks what the `block` of the committed round makes of a rank's fields.
     pub fn check(&self, rank: Rank, halo: &Halo, block: &Block) -> Result<()> {
         let block = block.values()?;
-        let (applied, bits) = self.with_fields(rank, halo, |fields| halo.apply(fields, block));
+        let apply =
+            |fields: &mut Fields| halo.scratch(fields).map(|scratch| halo.apply(fields, block, scratch));
+        let (applied, bits) = self.with_fields(rank, halo, apply);
         applied.map_err(|lacking| anyhow!("{lacking:?}"))?;
         let wrong = bits.iter().zip(&self.fields[rank.index()][1]).position(|(found, due)| found != due);
         ensure!(wrong.is_none(), "promise 30: value {wrong:?} of rank {rank}'s fields is wrong");
@@ -179,13 +185,14 @@ impl HaloRound {
     fn with_fields<R>(&self, rank: Rank, halo: &Halo, work: impl FnOnce(&mut Fields) -> R) -> (R, Vec<u64>) {
         let (Spec { op, ty, components, .. }, before) = (self.spec, &self.fields[rank.index()][0]);
         let (width, parts) = (components as usize, op.operand_entries());
+        let item = if op.takes_pairs() { Parts::Located } else { Parts::Plain };
         let mut bytes =
             Vec::from_iter(before.iter().flat_map(|it| it.to_le_bytes().into_iter().take(ty.bytes())));
         let (first, stride, mut fields) = (bytes.as_mut_ptr(), width * ty.bytes(), Vec::new());
         for mut next in (0..width).step_by(parts).map(|nth| first.wrapping_add(nth * ty.bytes())) {
             for &cells in &self.lengths[rank.index()] {
                 // SAFETY: all items lie in `bytes`, which is not used until the fields have been dropped.
-                fields.push(unsafe { FieldMut::from_raw(next, (ty, parts), vec![(cells, stride as isize)]) });
+                fields.push(unsafe { FieldMut::from_raw(next, (ty, item), vec![(cells, stride as isize)]) });
                 next = next.wrapping_add(cells * stride);
             }
         }

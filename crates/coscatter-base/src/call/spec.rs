@@ -4,6 +4,7 @@ use crate::fault::{BadInput, Field};
 use crate::ids::mix;
 use crate::layout::Layout;
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 
 /// How values aimed at one cell are merged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -94,12 +95,75 @@ pub struct HaloSpec {
     pub ty: Type,
     /// The values that a cell has in all fields together.
     pub width: u32,
+    /// A digest of which of those values are parts of complex or located items. It is 0 if none is.
+    pub pairs: u32,
 }
 
 impl std::fmt::Display for HaloSpec {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let verb = self.op.map_or("fill".to_owned(), |op| format!("{op:?}"));
-        write!(f, "halo {verb} of {} {:?} a cell", self.width, self.ty)
+        write!(f, "halo {verb} of {} {:?} a cell", self.width, self.ty)?;
+        if self.pairs == 0 {
+            Ok(())
+        } else {
+            write!(f, " in complex or located items (digest {:x})", self.pairs)
+        }
+    }
+}
+
+/// A call that the library builds from unstored scatters and gathers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)] // They are named after the calls.
+pub enum Collective {
+    Halo(HaloSpec),
+    Allreduce { values: u64 },
+    Shared,
+    Grid,
+    WantsCheckpoint,
+}
+
+/// The call that a round serves. Different calls can make the very same round, so ranks compare this too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Purpose {
+    /// The call.
+    pub call: Collective,
+    /// A digest of how the caller has divided its values, among axes or fields. Undivided ones go with any others.
+    pub shape: Option<NonZeroU64>,
+}
+
+impl Purpose {
+    /// That of a call whose values are divided by these `extents`.
+    pub fn new(call: Collective, extents: impl IntoIterator<Item = usize>) -> Purpose {
+        let add =
+            |(count, digest): (u64, u64), extent| (count + 1, mix(digest.wrapping_add(1) ^ extent as u64));
+        let (count, digest) = extents.into_iter().fold((0, mix(1)), add);
+        Purpose { call, shape: NonZeroU64::new(digest | 1).filter(|_| count > 1) }
+    }
+
+    /// It leaves out the shape, in which the ranks of a round may differ.
+    fn words(self) -> [u64; 4] {
+        match self.call {
+            Collective::Halo(it) => {
+                [0, it.op.map_or(u64::MAX, |op| op as u64), it.ty as u64, it.width.into()]
+            }
+            Collective::Allreduce { values } => [1, values, 0, 0],
+            Collective::Shared => [2; 4],
+            Collective::Grid => [3; 4],
+            Collective::WantsCheckpoint => [4; 4],
+        }
+    }
+}
+
+impl std::fmt::Display for Purpose {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.call {
+            Collective::Halo(halo) => halo.fmt(f),
+            Collective::Allreduce { values } => write!(f, "allreduce of {values} value(s)"),
+            Collective::Shared => f.write_str("shared"),
+            Collective::Grid => f.write_str("grid"),
+            Collective::WantsCheckpoint => f.write_str("wants_checkpoint"),
+        }?;
+        self.shape.map_or(Ok(()), |shape| write!(f, " (shape digest {shape:x})"))
     }
 }
 
@@ -123,16 +187,26 @@ pub struct Spec {
     /// The result of this scatter goes to its callers alone. The log has it as a gather, so no record has this set.
     #[serde(skip)]
     pub is_unstored: bool,
-    /// The call that this unstored scatter serves.
+    /// The call that this unstored scatter or gather serves.
     #[serde(skip)]
-    pub halo: Option<HaloSpec>,
+    pub purpose: Option<Purpose>,
 }
 
 impl Spec {
     /// The spec of a scatter into `layout`.
     pub fn new(layout: &Layout, op: Op, ty: Type, tag: u64, fill: u64) -> Spec {
         let (cells, components) = (layout.cells(), layout.components());
-        Spec { op, ty, tag, fill, cells, components, layout: layout.digest(), is_unstored: false, halo: None }
+        Spec {
+            op,
+            ty,
+            tag,
+            fill,
+            cells,
+            components,
+            layout: layout.digest(),
+            is_unstored: false,
+            purpose: None,
+        }
     }
 
     /// The spec of a gather from `layout`. It has no operation and no fill, so those are the same on all ranks.
@@ -151,6 +225,11 @@ impl Spec {
         layout_digest ^ 1
     }
 
+    /// What the halo that it serves was asked for, if it serves one.
+    pub fn halo(&self) -> Option<HaloSpec> {
+        if let Collective::Halo(halo) = self.purpose?.call { Some(halo) } else { None }
+    }
+
     /// Whether the operation applies to the type and to cells of so many components.
     pub fn check(&self) -> Result<(), BadInput> {
         if self.op.is_bitwise() && self.ty.is_float() {
@@ -165,10 +244,9 @@ impl Spec {
     /// A number that differs between unequal specs.
     pub fn digest(&self) -> u64 {
         let fields = [self.op as u64, self.ty as u64, self.tag, self.fill, self.layout];
-        let halo = |it: HaloSpec| [it.op.map_or(u64::MAX, |op| op as u64), it.ty as u64, it.width.into()];
         fields
             .into_iter()
-            .chain(self.halo.into_iter().flat_map(halo))
+            .chain(self.purpose.into_iter().flat_map(Purpose::words))
             .fold(1 + u64::from(self.is_unstored), |digest, field| mix(digest.wrapping_add(1) ^ field))
     }
 

@@ -2,16 +2,37 @@
 //!
 //! Invariant: [`Fields`] are made only for arrays of a halo's own [`Shape`], within which all of that halo's points lie.
 
+use super::overlap::{Footprint, overlapping_pair};
 use super::points::{Line, Points, cut};
-use coscatter_base::{BadInput, HaloSpec, Op, Order, Type};
+use coscatter_base::{BadInput, Collective, HaloSpec, Op, Order, Purpose, Type, mix};
 use coscatter_data::combine::Element;
 use coscatter_os::cpu::prefetch;
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::ops::Range;
 
 /// So many cells are handled at a time, which stay in the first-level cache.
 pub(super) const BATCH: usize = 256;
 const CACHE_LINE_BYTES: usize = 64;
+
+/// What the numbers of an item are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Parts {
+    /// One number of a Rust slice. Only the operation says whether two of them are a value and its payload.
+    Untyped,
+    /// One number.
+    Plain,
+    /// A real and an imaginary part.
+    Complex,
+    /// A value and its payload.
+    Located,
+}
+
+impl Parts {
+    fn count(self) -> usize {
+        if matches!(self, Parts::Untyped | Parts::Plain) { 1 } else { 2 }
+    }
+}
 
 /// An array of the caller's that a halo reads and writes in place.
 ///
@@ -21,7 +42,9 @@ pub struct FieldMut<'a> {
     first: *mut u8,
     ty: Type,
     /// The numbers in an item, which are next to each other.
-    parts: usize,
+    parts: Parts,
+    /// It is known to be a whole field, and not the array of one box among several.
+    is_whole: bool,
     /// Each one's extent, and its stride in bytes. None if they would leave the slice.
     axes: Option<Vec<(usize, isize)>>,
     values: PhantomData<&'a mut [u8]>,
@@ -43,16 +66,29 @@ impl<'a> FieldMut<'a> {
             && (shape.contains(&0) || last.is_some_and(|last| last < values.len()));
         let in_bytes = |(extent, stride): (_, usize)| (extent, stride.wrapping_mul(size_of::<T>()) as isize);
         let (first, axes) = (values.as_mut_ptr().cast(), fits.then(|| axes().map(in_bytes).collect()));
-        FieldMut { first, ty: T::TYPE, parts: 1, axes, values: PhantomData }
+        FieldMut { first, ty: T::TYPE, parts: Parts::Untyped, is_whole: false, axes, values: PhantomData }
     }
 
-    /// Items of so many `parts`, with an extent and a stride in bytes for each of the `axes`.
+    /// Items of such `parts`, with an extent and a stride in bytes for each of the `axes`.
     ///
     /// # Safety
     /// Every item can be read and written while this lives. They need not be aligned.
     #[doc(hidden)] // For the bindings.
-    pub unsafe fn from_raw(first: *mut u8, (ty, parts): (Type, usize), axes: Vec<(usize, isize)>) -> Self {
-        FieldMut { first, ty, parts, axes: Some(axes), values: PhantomData }
+    pub unsafe fn from_raw(first: *mut u8, (ty, parts): (Type, Parts), axes: Vec<(usize, isize)>) -> Self {
+        FieldMut { first, ty, parts, is_whole: false, axes: Some(axes), values: PhantomData }
+    }
+
+    /// Says whether it is known to be a whole field.
+    #[doc(hidden)] // For Python, whose lists show which arrays make a field.
+    #[must_use]
+    pub fn whole(self, is_whole: bool) -> Self {
+        FieldMut { is_whole, ..self }
+    }
+
+    /// The type of its items.
+    #[doc(hidden)]
+    pub fn item(&self) -> (Type, Parts) {
+        (self.ty, self.parts)
     }
 }
 
@@ -125,9 +161,11 @@ impl Shape {
         if !has_no_items && axes.iter().any(|&(extent, stride)| extent > 1 && stride == 0) {
             return Err("has a stride of 0, so that its cells share their memory".into());
         }
-        let is_excused = *is_empty && has_no_items;
+        if *is_empty && !has_no_items {
+            return Err("has items for an empty box, which has no ghosts; give an array with no items".into());
+        }
         let components = match axes {
-            &[(values, stride)] if is_excused || Some(values) == cells.checked_mul(self.components) => {
+            &[(values, stride)] if *is_empty || Some(values) == cells.checked_mul(self.components) => {
                 let mut step = stride.wrapping_mul(self.components as isize);
                 for nth in 0..dimensions {
                     let axis = if self.order == Order::C { dimensions - 1 - nth } else { nth };
@@ -139,7 +177,7 @@ impl Shape {
             _ if axes.len() == dimensions + 1 => axes[dimensions],
             _ => (0, 0),
         };
-        let has_extents = is_excused || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
+        let has_extents = *is_empty || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
         if !has_extents || components.0 == 0 {
             let found = Vec::from_iter(axes.iter().map(|axis| axis.0));
             let due = Vec::from_iter(due.iter().chain(Some(&self.components).filter(|&&it| it > 1)));
@@ -150,10 +188,31 @@ impl Shape {
     }
 }
 
+/// Complains if two items share memory, among fields of so many `arrays`. An array that is given twice for one box only gets the same bits twice.
+fn check_memory(all: &[FieldMut], arrays: usize) -> Result<(), String> {
+    let (mut seen, mut footprints) = (BTreeSet::new(), Vec::new());
+    for (nth, FieldMut { first, ty, parts, axes, .. }) in all.iter().enumerate() {
+        let array =
+            Footprint::new(first.addr(), ty.bytes() * parts.count(), axes.as_deref().unwrap_or_default());
+        let Some(array) = array.filter(|_| seen.insert((nth % arrays, first, parts, axes))) else { continue };
+        if array.overlaps_itself() {
+            return Err(format!(
+                "field {} (from 0) has strides by which its cells share their memory",
+                nth / arrays
+            ));
+        }
+        footprints.push((nth / arrays, array));
+    }
+    overlapping_pair(footprints)
+        .map_or(Ok(()), |[a, b]| Err(format!("arrays of the fields {a} and {b} (from 0) overlap in part")))
+}
+
 /// The checked fields of one call.
 pub struct Fields<'a> {
     pub(super) spec: HaloSpec,
     shape: &'a Shape,
+    /// By field: how many values a cell has.
+    widths: Vec<usize>,
     /// By array: each value of a cell.
     columns: Vec<Vec<Column>>,
 }
@@ -166,18 +225,23 @@ impl<'a> Fields<'a> {
         let arrays = shape.arrays.len();
         // Where all arrays are empty, each would pass for a whole field.
         let has_cells = shape.arrays.iter().any(|(extents, _)| !extents.contains(&0));
-        let parts = (arrays > 1 && has_cells).then(|| shape.split(all)).flatten();
+        let may_be_rows = has_cells || !all.len().is_multiple_of(arrays) || all.iter().all(|it| it.is_whole);
+        let parts = (arrays > 1 && may_be_rows).then(|| shape.split(all)).flatten();
         let all = parts.as_deref().unwrap_or(all);
         let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
         if !all.len().is_multiple_of(arrays) {
-            return Err(format!("it gave {} arrays, but a field has {arrays}, one for each box", all.len()));
+            return Err(format!(
+                "it gave {} arrays, but a field has {arrays}, one for each box, or one of them all in which empty boxes have no ghosts",
+                all.len()
+            ));
         }
-        let mut columns = vec![Vec::new(); arrays];
+        let (mut columns, mut widths, mut pairs) = (vec![Vec::new(); arrays], Vec::new(), 0);
         for (nth, field) in all.iter().enumerate() {
             let complain = |why: String| format!("field {} (from 0) {why}", nth / arrays);
             let axes = field.axes.as_ref().ok_or_else(|| complain("does not lie within its slice".into()))?;
             let (strides, (components, step)) = shape.check(nth % arrays, axes).map_err(complain)?;
-            let (columns, values) = (&mut columns[nth % arrays], components.saturating_mul(field.parts));
+            let parts = field.parts.count();
+            let (columns, values) = (&mut columns[nth % arrays], components.saturating_mul(parts));
             if field.ty != ty {
                 return Err(complain(format!("holds {:?}, but the first holds {ty:?}", field.ty)));
             } else if values > Fields::MOST_WIDTH - columns.len() {
@@ -185,23 +249,35 @@ impl<'a> Fields<'a> {
             } else if op.is_some_and(|op| !values.is_multiple_of(op.operand_entries())) {
                 return Err(BadInput::Unpaired { components: values as u32 }.to_string());
             }
+            if nth.is_multiple_of(arrays) {
+                widths.push(values);
+                let kind = if op.is_some_and(Op::takes_pairs) { Parts::Located } else { field.parts };
+                for value in (columns.len()..).take(values).filter(|_| kind.count() > 1) {
+                    pairs = mix(u64::from(pairs) << 32 | (value as u64) << 8 | kind as u64) as u32 | 1;
+                }
+            } else if (Some(&values), field.parts) != (widths.last(), all[nth - 1].parts) {
+                return Err("the arrays of a field differ in their components".into());
+            }
             columns.extend((0..values).map(|value| {
-                let item = field.first.wrapping_offset(step.wrapping_mul((value / field.parts) as isize));
-                Column { first: item.wrapping_add(value % field.parts * ty.bytes()), strides }
+                let item = field.first.wrapping_offset(step.wrapping_mul((value / parts) as isize));
+                Column { first: item.wrapping_add(value % parts * ty.bytes()), strides }
             }));
         }
-        let width = columns[0].len();
-        if columns.iter().any(|it| it.len() != width) {
-            return Err("the arrays of a field differ in their components".into());
-        } else if op.is_some_and(Op::is_bitwise) && ty.is_float() {
+        if op.is_some_and(Op::is_bitwise) && ty.is_float() {
             return Err(BadInput::BitwiseOnFloats.to_string());
         }
-        Ok(Fields { spec: HaloSpec { op, ty, width: width as u32 }, shape, columns })
+        check_memory(all, arrays)?;
+        Ok(Fields {
+            spec: HaloSpec { op, ty, width: columns[0].len() as u32, pairs },
+            shape,
+            widths,
+            columns,
+        })
     }
 
     /// What the call computes.
-    pub fn spec(&self) -> HaloSpec {
-        self.spec
+    pub fn purpose(&self) -> Purpose {
+        Purpose::new(Collective::Halo(self.spec), self.widths.iter().copied())
     }
 
     pub(super) fn width(&self) -> usize {

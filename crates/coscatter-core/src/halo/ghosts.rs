@@ -61,7 +61,9 @@ impl Halo {
                     "a box of rank {owner} has {extents:?} cells with its ghosts: over 2^32"
                 ));
             }
-            arrays.extend((*owner == rank).then_some((extents, its.volume() == 0)));
+            // An empty box lies nowhere, so there are no cells that its ghosts could stand for.
+            let array = if its.volume() == 0 { (vec![0; shape.len()], true) } else { (extents, false) };
+            arrays.extend((*owner == rank).then_some(array));
         }
         let shape = Shape { arrays, order: layout.order(), components };
         let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank).map_err(super::lack)?;

@@ -5,11 +5,12 @@
 
 mod fields;
 mod ghosts;
+mod overlap;
 mod points;
 mod schedule;
 mod shared;
 
-pub use fields::{FieldMut, Fields};
+pub use fields::{FieldMut, Fields, Parts};
 pub use shared::{Lists, Rendezvous};
 
 use crate::node::Call;
@@ -51,6 +52,9 @@ impl Input for Packed {
         Writes { cells: Cells::U32(&[]), values: Values::U64(&self.0), first_index: 0 }
     }
 }
+
+/// The memory in which a round's terms are merged. It is taken before the round, since a commit must not fail on one rank.
+pub struct Scratch(Vec<u64>);
 
 /// The complaint of a rank that lacks memory for its halo.
 pub fn lack(NoMemory(bytes): NoMemory) -> String {
@@ -124,15 +128,23 @@ impl Halo {
         let spec = Spec {
             layout: mix(spec.layout ^ self.digest),
             is_unstored: true,
-            halo: Some(fields.spec),
+            purpose: Some(fields.purpose()),
             ..spec
         };
         Ok(Call::Patterned { spec, pattern, input: Box::new(Packed(cache.packed.clone())) })
     }
 
-    /// Changes the `fields` by the `block` of their committed round. After an error they are as they were.
-    pub fn apply(&self, fields: &mut Fields, block: &[u64]) -> Result<(), NoMemory> {
-        self.schedule(fields).apply(fields, block)
+    /// That for a round of these `fields`.
+    pub fn scratch(&self, fields: &Fields) -> Result<Scratch, NoMemory> {
+        let (mut terms, most) = (Vec::new(), self.schedule(fields).most_terms(fields.width()));
+        reserve(&mut terms, most)?;
+        terms.resize(most, 0);
+        Ok(Scratch(terms))
+    }
+
+    /// Changes the `fields` by the `block` of their committed round.
+    pub fn apply(&self, fields: &mut Fields, block: &[u64], mut scratch: Scratch) {
+        self.schedule(fields).apply(fields, block, &mut scratch.0);
     }
 
     /// The memory that it holds between rounds.

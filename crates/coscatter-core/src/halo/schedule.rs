@@ -84,12 +84,14 @@ impl Groups {
 }
 
 impl Schedule {
-    /// Changes the fields by a round's `block`. After an error they are as they were.
-    pub fn apply(&self, fields: &mut Fields, block: &[u64]) -> Result<(), NoMemory> {
-        let (width, mut terms) = (fields.width(), Vec::new());
-        let most = self.groups.iter().map(|it| it.batch(width).1).max().unwrap_or(0);
-        reserve(&mut terms, most)?;
-        terms.resize(most, 0);
+    /// How many terms [`apply`](Self::apply) needs room for.
+    pub fn most_terms(&self, width: usize) -> usize {
+        self.groups.iter().map(|it| it.batch(width).1).max().unwrap_or(0)
+    }
+
+    /// Changes the fields by a round's `block`.
+    pub fn apply(&self, fields: &mut Fields, block: &[u64], terms: &mut [u64]) {
+        let width = fields.width();
         for groups @ &Groups { count, ref cells, ref slots } in &self.groups {
             let (batch, [own_rows, slot_rows]) =
                 (groups.batch(width).0, [cells.len() / count, slots.len() / count]);
@@ -111,7 +113,6 @@ impl Schedule {
                 (0..own_rows).for_each(|row| fields.store(cells, places(row), &mut terms[..columns]));
             }
         }
-        Ok(())
     }
 
     pub fn bytes(&self) -> usize {

@@ -42,6 +42,11 @@ impl Rendezvous {
         Ok((Rendezvous { ranks, nodes, neighbours: Vec::new(), schedule: None }, lists))
     }
 
+    /// Whether both were begun with the same ids.
+    pub fn has_ids_of(&self, other: &Rendezvous) -> bool {
+        self.nodes == other.nodes
+    }
+
     /// As the home of some ids, tells each holder of one about each other holder: the id, and that rank with its copies.
     pub fn introduce(&self, claims: Lists) -> Result<Lists, NoMemory> {
         let (mut holders, mut lists) = (Vec::new(), vec![Vec::new(); self.ranks]);
@@ -104,9 +109,12 @@ impl Rendezvous {
     }
 
     /// Its digest is of what all ranks share, so that no round mixes two halos whose slots mean different nodes.
-    pub fn finish(self, allotments: Lists) -> Halo {
+    ///
+    /// It takes the lists of all ranks in a row.
+    pub fn finish(self, mut allotments: impl Iterator<Item = u64>) -> Halo {
         let (mut digest, mut schedule) = (0, self.schedule.expect("the slots have been allotted"));
-        for (rank, (allotted, [copies, _])) in allotments.iter().zip(self.neighbours).enumerate() {
+        for (rank, [copies, _]) in self.neighbours.into_iter().enumerate() {
+            let allotted = [(); 3].map(|()| allotments.next().unwrap_or_default());
             schedule.targets.extend((copies > 0).then_some((rank, allotted[0]..allotted[0] + copies)));
             schedule.slots.push(allotted[1]);
             digest = mix(digest ^ allotted[2]);

@@ -3,7 +3,7 @@
 use crate::api::options::Options;
 use crate::api::world::World;
 use crate::error::Result;
-use coscatter_base::{Layout, Op};
+use coscatter_base::{Collective, Layout, Op};
 use coscatter_data::combine::Element;
 
 /// Up to so many values fit one cell, and up to so many writes a rank cost less than a second round.
@@ -17,7 +17,8 @@ impl World {
     /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two.
     ///
     /// # Errors
-    /// Those of a [scatter](World::scatter). If one rank is left in doubt, all must call again.
+    /// Those of a [scatter](World::scatter). The round that is [in doubt](crate::Error::InDoubt) has the outcome of the whole call.
+    /// If that has committed, the other ranks have gone on, and this one has no values: do not call again alone.
     ///
     /// ```
     /// # use coscatter::{Config, Sum, World};
@@ -31,23 +32,38 @@ impl World {
 
     /// Like [`allreduce`](World::allreduce), with a tag or a deadline. Collective.
     pub fn allreduce_with<T: Element>(&self, op: Op, values: &[T], options: Options<T>) -> Result<Vec<T>> {
-        let (_call, requests, ranks) = (crate::OneCall::enter(), &self.engine.requests, self.size());
-        let (mut out, options) = (requests.output(values.len())?, options.without_indices().stored(false));
+        self.allreduce_shaped(op, (values, &[]), options)
+    }
+
+    /// The same for an array of that `shape`, with the slowest axis first.
+    #[doc(hidden)] // For the bindings.
+    pub fn allreduce_shaped<T: Element>(
+        &self,
+        op: Op,
+        (values, shape): (&[T], &[usize]),
+        options: Options<T>,
+    ) -> Result<Vec<T>> {
+        let (_call, ranks) = (crate::OneCall::enter(), self.size());
+        let steps =
+            self.steps(Collective::Allreduce { values: values.len() as u64 }, shape, options.deadline)?;
+        let mut out = steps.array(values.len())?;
         let cells = |count: usize| {
-            let mut cells = requests.output::<u64>(count)?;
+            let mut cells = steps.array::<u64>(count)?;
             cells.iter_mut().zip(0..).for_each(|(cell, number)| *cell = number);
             Result::Ok((Layout::blocks(count as u64, ranks), cells))
         };
         if (1..=MOST_COMPONENTS.min(MOST_WRITES / ranks)).contains(&values.len()) {
-            let (layout, cells) = cells(ranks)?;
+            let ((layout, cells), mut copies) = (cells(ranks)?, steps.array(values.len() * ranks)?);
+            copies.chunks_mut(values.len()).for_each(|copy| copy.copy_from_slice(values));
             let layout = layout.with_components(values.len() as u32);
-            self.scatter_into(&layout, op, &cells, &values.repeat(ranks), &mut out, options)?;
+            self.scatter_into(&layout, op, &cells, &copies, &mut out, steps.options(options))?;
         } else {
             let (layout, cells) = cells(values.len() / op.operand_entries())?;
             let layout = layout.with_components(op.operand_entries() as u32);
-            let parts = self.scatter_with(&layout, op, &cells, values, options)?;
-            let mine = parts.try_local().map_err(|error| self.refuse(&error.to_string()))?;
-            self.gather_into(&layout, mine, &cells, &mut out, options)?;
+            let parts = self.scatter_with(&layout, op, &cells, values, steps.options(options));
+            let parts = parts.map_err(|error| steps.cut_short(error))?;
+            let mine = parts.try_local().map_err(|error| steps.refuse(&error.to_string()))?;
+            self.gather_into(&layout, mine, &cells, &mut out, steps.options(options))?;
         }
         Ok(out)
     }

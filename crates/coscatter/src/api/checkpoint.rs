@@ -2,7 +2,8 @@
 
 use crate::api::input;
 use crate::api::options::Options;
-use crate::api::scattered::Commit;
+use crate::api::scattered::{Commit, Scattered};
+use crate::api::steps::Progress;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
@@ -10,7 +11,7 @@ use crate::progress::engine::lacking_bytes;
 use crate::progress::requests::{InCallback, RequestQueue};
 use bytemuck::Pod;
 use bytes::Bytes;
-use coscatter_base::{BlockId, CheckpointRecord, Layout, Op, Rank, Round, Stats};
+use coscatter_base::{BlockId, CheckpointRecord, Collective, Layout, Op, Rank, Round, Stats};
 use coscatter_core::node::{Answer, Call, CheckpointCall, Request, Ticket};
 use coscatter_core::{CheckpointIndex, Extent};
 use std::collections::VecDeque;
@@ -130,16 +131,19 @@ impl World {
     /// It is a short round, and gives all ranks the same answer. Ask at the end of each step.
     ///
     /// # Errors
-    /// As for [`scatter`](World::scatter).
+    /// As for [`scatter`](World::scatter). After [`Error::InDoubt`], call it again at once: it then waits for the same round.
     pub fn wants_checkpoint(&self) -> Result<bool> {
-        let knows = matches!(
-            self.engine.requests.ask(None, Request::WantsCheckpoint)?,
-            Answer::WantsCheckpoint(true)
-        );
-        let told = Vec::from_iter((0..self.job_config.size).filter(|_| knows));
-        let (flags, options) =
-            (Layout::blocks(self.size() as u64, self.size()), Options::new().stored(false));
-        Ok(self.scatter_with(&flags, Op::Or, &told, &told, options)?.touched_count() > 0)
+        let (steps, requests) = (self.steps(Collective::WantsCheckpoint, &[], None)?, &self.engine.requests);
+        let flags = Layout::blocks(self.size() as u64, self.size());
+        let result = if let Some((_, answer)) = steps.resume(|it| matches!(it, Progress::WantsCheckpoint))? {
+            Scattered::new(requests, self.rank, &flags, answer)
+        } else {
+            let knows =
+                matches!(requests.ask_briefly(Request::WantsCheckpoint)?, Answer::WantsCheckpoint(true));
+            let told = Vec::from_iter((0..self.job_config.size).filter(|_| knows));
+            self.scatter_with(&flags, Op::Or, &told, &told, steps.options(Options::new()))
+        };
+        Ok(result.map_err(|error| steps.suspend(error, Progress::WantsCheckpoint))?.touched_count() > 0)
     }
 
     /// The last checkpoint that this rank knows to have committed. Not collective.

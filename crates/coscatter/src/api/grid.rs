@@ -2,13 +2,12 @@
 
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
-use crate::api::world::{DoubtedClaims, World};
+use crate::api::steps::{Progress, Steps};
+use crate::api::world::World;
 use crate::error::{Error, Result};
-use crate::os::spare;
-use coscatter_base::{Cells, GridError, Layout, Order};
+use coscatter_base::{Cells, Collective, GridError, Layout, Order};
 use coscatter_data::combine::Element;
 use std::ops::Range;
-use std::sync::PoisonError;
 
 /// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
 type Axis = [u64; 4];
@@ -27,8 +26,8 @@ impl World {
     ///
     /// # Errors
     /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
-    /// differ in the other arguments. It is a second round that then fails. If the gather was in doubt, and
-    /// [`outcome`](World::outcome) says that it committed, call this again at once: it gives the layout without a round.
+    /// differ in the other arguments. It is a second round that then fails. After [`Error::InDoubt`], call it again at once:
+    /// it then waits for the same round, and goes on from there.
     ///
     /// ```
     /// # use coscatter::{Config, Order, World};
@@ -73,11 +72,11 @@ impl World {
         periodic: &[bool],
         components: u32,
     ) -> Result<Layout> {
-        spare::make_room();
+        let steps = self.steps(Collective::Grid, &[], None)?;
         let empty = vec![0..0; shape.len()];
         let shown = mine.iter().find(|its| its.len() != shape.len()).or(mine.first()).unwrap_or(&empty);
         if !(1..=3).contains(&shape.len()) || shown.len() != shape.len() || periodic.len() != shape.len() {
-            return Err(self.refuse(&format!(
+            return Err(steps.refuse(&format!(
                 "the shape {shape:?}, the box {shown:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
             )));
         }
@@ -89,45 +88,37 @@ impl World {
         }
         let (claim, ranks) = (claim.as_flattened(), self.size());
         let table = Layout::blocks(ranks as u64, ranks).with_components(claim.len() as u32);
-        let mut outputs = self.doubted_outputs(claim)?;
-        self.gather_all(&table, claim, (0, &mut outputs))?;
+        let ends = |its: &Vec<Range<u64>>| {
+            [0, 1, 2].map(|axis| its.get(axis).map_or([0; 2], |it| [it.start, it.end]))
+        };
+        let arguments = Vec::from_iter(claim.iter().copied().chain(further.iter().flat_map(ends).flatten()));
+        let is_same =
+            |it: &Progress| matches!(it, Progress::Grid { arguments: earlier, .. } if *earlier == arguments);
+        let mut outputs = match steps.resume(is_same)? {
+            Some((Progress::Grid { outputs, .. }, _)) => outputs,
+            _ => Vec::new(),
+        };
+        self.gather_all((&steps, &arguments), &table, claim, (0, &mut outputs))?;
         let claims: Vec<Claim> = bytemuck::pod_collect_to_vec(&outputs[0]);
         let blocks =
             claims.iter().scan(0, |end, claim| Some(std::mem::replace(end, *end + claim[4][0])..*end));
         let list = Layout::ranges(blocks).expect("the blocks follow each other").with_components(6);
         if list.cells() > 0 {
-            let ends = |its: &Vec<Range<u64>>| {
-                [0, 1, 2].map(|axis| its.get(axis).map_or([0; 2], |it| [it.start, it.end]))
-            };
-            self.gather_all(
-                &list,
-                &Vec::from_iter(further.iter().flat_map(ends).flatten()),
-                (1, &mut outputs),
-            )?;
+            self.gather_all((&steps, &arguments), &list, &arguments[claim.len()..], (1, &mut outputs))?;
         }
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
         judge(&claims, outputs.get(1).map_or(&[], |it| bytemuck::cast_slice(it))).map_err(|(culprit, why)| {
-            let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &[0_u64; 0]).err());
-            failure.map_or_else(|| self.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
+            let attend =
+                || self.gather_into(&table, claim, &[0_u64; 0], &mut [], steps.options(Options::new()));
+            let failure = (culprit != self.rank()).then(|| attend().err());
+            failure.map_or_else(|| steps.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
         })
-    }
-
-    /// What the last call had gathered, if it made the same `claim`, was left in doubt, and that round has committed.
-    fn doubted_outputs(&self, claim: &[u64]) -> Result<Vec<Vec<u64>>> {
-        let requests = &self.engine.requests;
-        // It turns a forked child away before the lock, which may be held there.
-        requests.commit_state()?;
-        let is_this_call = |it: &DoubtedClaims| {
-            requests.gathered_last_in_doubt(it.round)
-                && it.outputs[0][self.rank() * claim.len()..].starts_with(claim)
-        };
-        let earlier = self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner).take();
-        Ok(earlier.filter(is_this_call).map_or(Vec::new(), |it| it.outputs))
     }
 
     /// Gathers a whole array as the `nth` of the `outputs`, unless that is there already.
     fn gather_all(
         &self,
+        (steps, arguments): (&Steps, &[u64]),
         layout: &Layout,
         block: &[u64],
         (nth, outputs): (usize, &mut Vec<Vec<u64>>),
@@ -136,13 +127,15 @@ impl World {
             return Ok(());
         }
         let cells = Vec::from_iter(0..layout.cells());
-        outputs.push(self.engine.requests.output(cells.len() * layout.components() as usize)?);
-        let gathered = self.gather_into(layout, block, &cells, &mut outputs[nth], Options::new());
-        if let Err(Error::InDoubt { round, .. }) = gathered {
-            let doubted = DoubtedClaims { round, outputs: std::mem::take(outputs) };
-            *self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner) = Some(doubted);
-        }
-        gathered.map(drop)
+        outputs.push(steps.array(cells.len() * layout.components() as usize)?);
+        let gathered =
+            self.gather_into(layout, block, &cells, &mut outputs[nth], steps.options(Options::new()));
+        gathered.map(drop).map_err(|error| {
+            steps.suspend(
+                error,
+                Progress::Grid { arguments: arguments.into(), outputs: std::mem::take(outputs) },
+            )
+        })
     }
 }
 
@@ -259,9 +252,9 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     // No real doubt can be made to end in a commit every time, so this stages one after the gather.
     let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
     let layout = make();
-    world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
-    *world.doubted_claims.lock().unwrap() =
-        Some(DoubtedClaims { round: Round(1), outputs: vec![claim.concat()] });
+    let doubt = world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
+    let progress = Progress::Grid { arguments: claim.concat(), outputs: vec![claim.concat()] };
+    world.steps(Collective::Grid, &[], None).unwrap().suspend(doubt, progress);
     for rounds in [1, 2] {
         assert_eq!(
             (make(), world.engine.requests.commit_state().unwrap().decided()),
@@ -287,7 +280,7 @@ fn a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_
     commit_state.push(Outcome::Failed(Fault::Forgotten), 4);
     requests.set_commit_state(commit_state.into());
     requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
-    assert!(requests.gathered_last_in_doubt(Round(1)));
+    assert!(requests.is_last_in_doubt(Round(1)));
     requests.open(|ticket| Request::Begin(ticket, Call::Close)).unwrap();
-    assert!(!requests.gathered_last_in_doubt(Round(1)));
+    assert!(!requests.is_last_in_doubt(Round(1)));
 }

@@ -1,19 +1,18 @@
 //! Ghost cells and shared nodes, which rounds update in the caller's own arrays.
 //!
-//! Invariant: a round changes the fields only in the one call that gives its commit.
+//! Invariant: a round changes the fields only in the one call that gives its commit. That needs no more memory, and a round
+//! that no call has given, for whatever reason, is left for `resume`.
 
-use crate::api::input::{self, Index};
-use crate::api::options::Options;
+use crate::api::item::Item;
 use crate::api::pending::{Pending, Stay};
 use crate::api::scattered::Scattered;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::RequestQueue;
-use coscatter_base::{HaloSpec, Host, JobConfig, Layout, Op, Rank, Round, Spec, Stats};
-use coscatter_core::halo::{self, FieldMut, Fields, Lists, Rendezvous};
+use coscatter_base::{Host, JobConfig, Layout, Op, Rank, Round, Spec, Stats, Type};
+use coscatter_core::halo::{self, FieldMut, Fields, Parts, Scratch};
 use coscatter_core::node::{Answer, Call, Request};
-use coscatter_data::combine::NoMemory;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -47,16 +46,22 @@ struct Shared {
     job: (JobConfig, Host),
     halo: halo::Halo,
     /// The rounds that have been left in doubt since its last call was made.
-    doubted: Mutex<BTreeMap<Round, Spec>>,
+    doubted: Mutex<Doubted>,
 }
+
+/// What it takes to apply a round. A call that was refused has none.
+struct Merge {
+    spec: Spec,
+    scratch: Scratch,
+}
+
+type Doubted = BTreeMap<Round, Option<Merge>>;
 
 /// An open round of a [`Halo`]. It does not hold the fields. If it is dropped, the round goes on and changes none here.
 #[must_use = "only `wait` changes the fields"]
-#[derive(Debug)]
 pub struct PendingHalo {
     halo: Halo,
-    /// None for a call that was refused.
-    spec: Option<Spec>,
+    merge: Option<Merge>,
     pending: Pending<u64>,
 }
 
@@ -87,63 +92,7 @@ impl World {
         made.map(|made| self.adopt(made)).map_err(Error::Usage)
     }
 
-    /// The halo of arrays with a value, or a row of components, for each of `ids`. Collective: it is three rounds.
-    ///
-    /// Equal ids, here or on other ranks, name the same node. They may be any numbers, in any order.
-    /// A rank that is restarted alone cannot call it, since the others don't.
-    ///
-    /// # Errors
-    /// Those of a scatter. After an error on any rank, all must call it again.
-    ///
-    /// ```
-    /// # use coscatter::{Config, Sum, World};
-    /// # let world = World::join(Config::default())?;
-    /// let mut force = [1.0, 2.0, 4.0];
-    /// world.shared(&[u64::MAX, 7, u64::MAX])?.combine(Sum, [&mut force])?;
-    /// assert_eq!(force, [5.0, 2.0, 5.0]);
-    /// # Ok::<(), coscatter::Error>(())
-    /// ```
-    pub fn shared<I: Index>(&self, ids: &[I]) -> Result<Halo> {
-        let ids = input::cells(ids);
-        self.meet(&mut (0..ids.count()).map(|at| ids.index(at) as u64))
-    }
-
-    fn meet(&self, ids: &mut dyn ExactSizeIterator<Item = u64>) -> Result<Halo> {
-        spare::make_room();
-        let refuse = |lacking| self.refuse(&halo::lack(lacking));
-        let (mut rendezvous, claims) = Rendezvous::begin(ids, self.size()).map_err(refuse)?;
-        let introductions = rendezvous.introduce(self.all_to_all(1, claims)?).map_err(refuse)?;
-        let allotments = rendezvous.allot(self.all_to_all(2, introductions)?).map_err(refuse)?;
-        Ok(self.adopt(rendezvous.finish(self.all_to_all(3, allotments)?)))
-    }
-
-    /// `MPI_Alltoallv`, as a scatter into a sparse array in which each rank has a range for each other.
-    fn all_to_all(&self, tag: u64, lists: Lists) -> Result<Lists> {
-        let ranks = self.size() as u64;
-        let room = (u64::MAX / 8 / (ranks * ranks)).min(1 << 32);
-        if lists.iter().any(|list| list.len() as u64 > room) {
-            return Err(self.refuse("it shares too many nodes with one rank"));
-        }
-        let requests = &self.engine.requests;
-        let total = lists.iter().map(Vec::len).sum();
-        let (mut cells, mut words) = (requests.output::<u64>(total)?, requests.output::<u64>(total)?);
-        let first = |to: u64| (to * ranks + self.rank() as u64) * room;
-        let writes = lists.into_iter().zip(0..).flat_map(|(list, to)| list.into_iter().zip(first(to)..));
-        words.iter_mut().zip(&mut cells).zip(writes).for_each(|(place, write)| (*place.0, *place.1) = write);
-        let (layout, options) = (Layout::blocks(ranks * ranks * room, self.size()), Options::new().tag(tag));
-        let result = self.scatter_with(&layout, Op::Or, &cells, &words, options.stored(false))?;
-        drop((cells, words));
-        let mut received = vec![Vec::new(); self.size()];
-        for (cell, word) in result.touched() {
-            let list: &mut Vec<u64> = &mut received[(cell / room % ranks) as usize];
-            let bytes = 2 * size_of_val(&list[..]) as u64;
-            list.try_reserve(1).map_err(|_| Error::NoMemory { round: result.round(), bytes })?;
-            list.push(word);
-        }
-        Ok(received)
-    }
-
-    fn adopt(&self, halo: halo::Halo) -> Halo {
+    pub(super) fn adopt(&self, halo: halo::Halo) -> Halo {
         let (requests, job) = (self.engine.requests.clone(), (self.job_config, self.host()));
         let shared = Shared { requests, rank: self.rank, job, halo, doubted: Mutex::default() };
         Halo { shared: shared.into(), tag: 0, deadline: None }
@@ -162,7 +111,7 @@ impl Halo {
         Halo { tag, ..self.clone() }
     }
 
-    /// The same halo, whose calls have this [deadline](Options::deadline). See [`resume`](Self::resume).
+    /// The same halo, whose calls have this [deadline](crate::Options::deadline). See [`resume`](Self::resume).
     #[must_use]
     pub fn deadline(&self, deadline: Duration) -> Halo {
         Halo { deadline: Some(deadline), ..self.clone() }
@@ -213,7 +162,7 @@ impl Halo {
     /// # Errors
     /// Those of [`World::outcome`]. [`Error::Usage`] if there is no such round, or the fields do not fit it.
     pub fn resume<'a>(&self, fields: impl IntoIterator<Item: Into<FieldMut<'a>>>) -> Result<Stats> {
-        self.resume_with(&mut collect(fields))
+        self.resume_with(Ok(&mut collect(fields)))
     }
 
     /// The memory that it holds between rounds: up to about 20 bytes for each cell that is sent or received, and 12 for each value.
@@ -223,17 +172,20 @@ impl Halo {
 
     /// Like [`World::refuse`], with this halo's deadline. Collective.
     pub fn refuse(&self, why: &str) -> Error {
-        self.shared.requests.refuse_within(why, self.deadline)
+        let error = self.shared.requests.refuse_within(why, self.deadline);
+        self.note_call(Some(&error));
+        self.note_error(error, None)
     }
 
     /// A combine, or without an `op` a fill.
     #[doc(hidden)] // For the bindings.
     pub fn exchange(&self, op: Option<Op>, fields: &mut [FieldMut]) -> Result<Stats> {
         let (_call, Shared { requests, rank, .. }) = (crate::OneCall::enter(), &*self.shared);
-        self.doubted()?.clear();
-        let (mut fields, call, spec, layout) = self.prepare(op, fields).map_err(|why| self.refuse(&why))?;
-        let result = Scattered::new(requests, *rank, &layout, requests.call(call, self.deadline, None)?);
-        self.conclude(spec, result, &mut fields)
+        self.check_not_forked()?;
+        let (fields, call, merge, layout) = self.prepare(op, fields).map_err(|why| self.refuse(&why))?;
+        let answer = requests.call(call, self.deadline, None)?;
+        self.note_call(None);
+        self.conclude(Scattered::new(requests, *rank, &layout, answer), Some((merge, fields)))
     }
 
     /// The same for a `begin`. A complaint about the arguments opens a round too, which fails.
@@ -244,13 +196,17 @@ impl Halo {
         arguments: Result<(Option<Op>, &mut [FieldMut]), String>,
     ) -> Result<PendingHalo> {
         let (_call, Shared { requests, rank, job, .. }) = (crate::OneCall::enter(), &*self.shared);
-        self.doubted()?.clear();
-        let (call, spec, layout) = match arguments.and_then(|(op, fields)| self.prepare(op, fields)) {
-            Ok((_, call, spec, layout)) => (call, Some(spec), layout),
+        self.check_not_forked()?;
+        let (call, merge, layout) = match arguments.and_then(|(op, fields)| self.prepare(op, fields)) {
+            Ok((_, call, merge, layout)) => (call, Some(merge), layout),
             Err(why) => (Call::refusal(&why), None, Layout::blocks(1, 1)),
         };
-        let pending = Pending::begin((requests, *rank, &job.0), (call, stay), layout, self.deadline, None)?;
-        Ok(PendingHalo { halo: self.clone(), spec, pending })
+        let pending = Pending::begin((requests, *rank, &job.0), (call, stay), layout, self.deadline, None);
+        self.note_call(pending.as_ref().err());
+        match pending {
+            Ok(pending) => Ok(PendingHalo { halo: self.clone(), merge, pending }),
+            Err(error) => Err(self.note_error(error, merge)),
+        }
     }
 
     /// See [`World::await_dropped`].
@@ -259,70 +215,139 @@ impl Halo {
         self.shared.requests.await_dropped(self.shared.job.0.keep as usize - 1, patience)
     }
 
+    /// Whether [`resume`](Self::resume) has a round to wait for.
+    #[doc(hidden)] // For Python, which has rounds of its own to resume.
+    pub fn has_doubt(&self) -> Result<bool> {
+        self.check_not_forked().map(|()| !self.doubted().is_empty())
+    }
+
     /// It turns a forked child away before any lock, which may be held there.
-    fn doubted(&self) -> Result<MutexGuard<'_, BTreeMap<Round, Spec>>> {
-        if self.shared.requests.is_forked() {
-            self.shared.requests.commit_state()?;
+    fn check_not_forked(&self) -> Result<()> {
+        if self.shared.requests.is_forked() { self.shared.requests.commit_state().map(drop) } else { Ok(()) }
+    }
+
+    fn doubted(&self) -> MutexGuard<'_, Doubted> {
+        self.shared.doubted.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A call replaces the rounds in doubt, unless its `error` says that it was never made.
+    fn note_call(&self, error: Option<&Error>) {
+        if !matches!(error, Some(Error::Usage(_))) {
+            self.doubted().clear();
         }
-        Ok(self.shared.doubted.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Every error of a round goes through here, so that `resume` knows each doubt.
+    fn note_error(&self, error: Error, merge: Option<Merge>) -> Error {
+        if let Error::InDoubt { round, .. } = error {
+            self.doubted().entry(round).or_insert(merge);
+        }
+        error
+    }
+
+    fn check<'a>(&'a self, op: Option<Op>, fields: &'a mut [FieldMut]) -> Result<Fields<'a>, String> {
+        let mut items = fields.iter().filter_map(Item::of_field);
+        op.map_or(Ok(()), |op| items.try_for_each(|item| item.check(op)))?;
+        self.shared.halo.check(op, fields)
     }
 
     fn prepare<'a>(
         &'a self,
         op: Option<Op>,
         fields: &'a mut [FieldMut],
-    ) -> Result<(Fields<'a>, Call, Spec, Layout), String> {
+    ) -> Result<(Fields<'a>, Call, Merge, Layout), String> {
         let Shared { requests, job: (job_config, host), halo, .. } = &*self.shared;
-        let fields = halo.check(op, fields)?;
+        let fields = self.check(op, fields)?;
+        let scratch = halo.scratch(&fields).map_err(halo::lack)?;
         let call = crate::with_default_floats(|| halo.call((job_config, *host), &fields, self.tag));
         let call = call.map_err(halo::lack)?;
         let Call::Patterned { spec, pattern, input } = &call else { unreachable!("a halo has a pattern") };
         let (spec, layout) = (*spec, pattern.layout().clone());
         requests.expect_scatter(job_config, &layout, input.writes().values.shape().1);
-        Ok((fields, call, spec, layout))
+        Ok((fields, call, Merge { spec, scratch }, layout))
     }
 
-    /// Checks the fields that are to take the outcome of a round that has been begun.
-    fn check_again<'a>(&'a self, spec: &Spec, fields: &'a mut [FieldMut]) -> Result<Fields<'a>> {
-        let begun: HaloSpec = spec.halo.expect("it is a halo's round");
-        let checked = self.shared.halo.check(begun.op, fields).and_then(|fields| match fields.spec() {
-            same if same == begun => Ok(fields),
-            other => Err(format!("they are those of a {other}")),
-        });
+    /// Checks the fields that are to take the outcome of a round that has been begun. A refusal needs none.
+    fn check_again<'a>(
+        &'a self,
+        merge: Option<&Merge>,
+        fields: Result<&'a mut [FieldMut], String>,
+    ) -> Result<Option<Fields<'a>>> {
+        let Some(Merge { spec, .. }) = merge else { return Ok(None) };
+        let (begun, halo) = spec.purpose.zip(spec.halo()).expect("it is a halo's round");
+        let checked =
+            self.check(halo.op, fields.map_err(Error::Usage)?).and_then(|fields| match fields.purpose() {
+                same if same == begun => Ok(Some(fields)),
+                other => Err(format!("they are those of a {other}")),
+            });
         checked
             .map_err(|why| Error::Usage(format!("the fields do not fit the {begun} that was begun: {why}")))
     }
 
-    fn conclude(&self, spec: Spec, result: Result<Scattered<u64>>, fields: &mut Fields) -> Result<Stats> {
-        if let Err(Error::InDoubt { round, .. }) = result {
-            self.doubted()?.insert(round, spec);
-        }
-        let result = result?;
+    fn conclude(&self, result: Result<Scattered<u64>>, merge: Option<(Merge, Fields)>) -> Result<Stats> {
+        let result = match result {
+            Ok(result) => result,
+            Err(error) => return Err(self.note_error(error, merge.map(|(merge, _)| merge))),
+        };
+        let (merge, mut fields) = merge.expect("a refusal commits nothing");
         let block = result.try_local()?;
-        crate::with_default_floats(|| self.shared.halo.apply(fields, block))
-            .map_err(|NoMemory(bytes)| Error::NoMemory { round: result.round(), bytes: bytes as u64 })?;
+        crate::with_default_floats(|| self.shared.halo.apply(&mut fields, block, merge.scratch));
         Ok(result.stats().clone())
     }
 
-    fn resume_with(&self, fields: &mut [FieldMut]) -> Result<Stats> {
+    /// Like [`resume`](Self::resume). A complaint about the `fields` does not hide the failure of the call that they were refused in.
+    #[doc(hidden)] // For the bindings.
+    pub fn resume_with(&self, fields: Result<&mut [FieldMut], String>) -> Result<Stats> {
         let Shared { requests, rank, .. } = &*self.shared;
-        crate::check_not_in_callback()?;
+        crate::check_not_in_callback().and(self.check_not_forked())?;
         let none =
             || Error::Usage("no round of this halo is in doubt, or a later call has replaced it".into());
-        let (round, spec, mut fields) = {
-            let mut doubted = self.doubted()?;
+        let (round, merge) = {
+            let mut doubted = self.doubted();
             let oldest = doubted.first_entry().ok_or_else(none)?;
-            let fields = self.check_again(oldest.get(), fields)?;
-            (*oldest.key(), oldest.remove(), fields)
+            let fields = self.check_again(oldest.get().as_ref(), fields)?;
+            (*oldest.key(), oldest.remove().zip(fields))
         };
+        let spec = merge.as_ref().map(|(merge, _)| merge.spec);
         let result = match requests.ask(self.deadline, |ticket| Request::Outcome(ticket, round))? {
-            answer @ Answer::Committed { record, .. } if record.spec == spec => {
+            answer @ Answer::Committed { record, .. } if Some(record.spec) == spec => {
                 Scattered::new(requests, *rank, &Layout::blocks(1, 1), answer)
             }
             Answer::Committed { .. } | Answer::Gathered(..) => Err(none()),
+            Answer::InDoubt(_, waiting_for) => Err(Error::InDoubt { round, waiting_for }),
             other => Err(requests.hand_over_outcome(round, other)),
         };
-        self.conclude(spec, result, &mut fields)
+        self.conclude(result, merge)
+    }
+}
+
+impl Item {
+    /// The array of these items that begins at `first`, with an extent and a stride in bytes for each of the `axes`.
+    ///
+    /// # Safety
+    /// Every item can be read and written while the field lives. They need not be aligned.
+    pub unsafe fn field<'a>(self, first: *mut u8, axes: Vec<(usize, isize)>) -> FieldMut<'a> {
+        // SAFETY: the caller's.
+        unsafe { FieldMut::from_raw(first, self.in_field(), axes) }
+    }
+
+    fn in_field(self) -> (Type, Parts) {
+        match self {
+            Item::Plain(ty) => (ty, Parts::Plain),
+            Item::Complex(ty) => (ty, Parts::Complex),
+            Item::Located(ty) => (ty, Parts::Located),
+        }
+    }
+
+    /// None for a Rust slice.
+    fn of_field(field: &FieldMut) -> Option<Item> {
+        Item::all().find(|item| item.in_field() == field.item())
+    }
+}
+
+impl fmt::Debug for PendingHalo {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("PendingHalo").finish_non_exhaustive()
     }
 }
 
@@ -341,9 +366,18 @@ impl PendingHalo {
     /// Waits for the round's outcome, and changes the `fields` if it committed.
     ///
     /// # Errors
-    /// Those of [`Halo::combine`]. [`Error::Usage`] if the fields have not the type and the shapes of those that were begun.
+    /// Those of [`Halo::combine`]. [`Error::Usage`] if the fields have not the type and the shapes of those that were begun:
+    /// the round is then given up, and left for [`Halo::resume`].
     pub fn wait<'a>(self, fields: impl IntoIterator<Item: Into<FieldMut<'a>>>) -> Result<Stats> {
-        PendingHalo::wait_in(&mut Some(self), Ok(&mut collect(fields)), None)
+        crate::check_not_in_callback()?;
+        let mut place = Some(self);
+        let result = PendingHalo::wait_in(&mut place, Ok(&mut collect(fields)), None);
+        if let Some(PendingHalo { halo, merge, pending }) = place
+            && let Err(doubt) = pending.wait_unheard(Some(Duration::ZERO), false)
+        {
+            halo.note_error(doubt, merge);
+        }
+        result
     }
 
     /// Like [`wait`](Self::wait), perhaps with another deadline. Fields that do not fit leave the round in its `place`.
@@ -355,13 +389,16 @@ impl PendingHalo {
     ) -> Result<Stats> {
         crate::check_not_in_callback()?;
         let open = place.as_ref().ok_or_else(|| Error::Usage("this round has been waited for".into()))?;
-        let (halo, spec) = (open.halo.clone(), open.spec);
-        let fields = spec.map(|spec| halo.check_again(&spec, fields.map_err(Error::Usage)?)).transpose()?;
-        let mut pending = place.take().expect("it was there").pending;
+        let halo = open.halo.clone();
+        let fields = halo.check_again(open.merge.as_ref(), fields)?;
+        let PendingHalo { merge, mut pending, .. } = place.take().expect("it was there");
         pending.deadline = deadline.or(pending.deadline);
-        match spec.zip(fields) {
-            Some((spec, mut fields)) => halo.conclude(spec, pending.wait(), &mut fields),
-            None => Err(pending.wait().expect_err("a refusal commits nothing")),
-        }
+        halo.conclude(pending.wait(), merge.zip(fields))
+    }
+
+    /// From now on it stands in the way of a `begin` no more than if it had been dropped.
+    #[doc(hidden)] // For Python, which keeps the round of a block that an exception has ended.
+    pub fn set_aside(&self) {
+        self.pending.requests.set_aside(self.pending.ticket);
     }
 }

@@ -21,4 +21,6 @@ pub(crate) mod read;
 mod redistribute;
 mod rewritten;
 pub(crate) mod scattered;
+mod shared;
+mod steps;
 pub(crate) mod world;

@@ -1,7 +1,7 @@
 //! The less common arguments of a scatter.
 
 use crate::api::item::Item;
-use coscatter_base::{Layout, Op, Spec};
+use coscatter_base::{Layout, Op, Purpose, Spec};
 use coscatter_data::combine::{Element, identity};
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ pub struct Options<T> {
     pub(crate) has_single_value: bool,
     is_complex: bool,
     is_stored: bool,
+    purpose: Option<Purpose>,
 }
 
 impl<T: Element> Default for Options<T> {
@@ -37,6 +38,7 @@ impl<T: Element> Default for Options<T> {
             has_single_value: false,
             is_complex: false,
             is_stored: true,
+            purpose: None,
         }
     }
 }
@@ -112,8 +114,9 @@ impl<T: Element> Options<T> {
     }
 
     /// For a round whose indices and layout are the library's own.
-    pub(crate) fn without_indices(self) -> Self {
-        Options { tag: self.tag, deadline: self.deadline, is_complex: self.is_complex, ..Options::new() }
+    pub(crate) fn serving(self, purpose: Purpose, deadline: Option<Duration>) -> Self {
+        let Options { tag, is_complex, .. } = self;
+        Options { tag, deadline, is_complex, is_stored: false, purpose: Some(purpose), ..Options::new() }
     }
 
     /// The block of a gather is the inside of an array that has so many layers of ghosts on both sides of each axis.
@@ -134,12 +137,16 @@ impl<T: Element> Options<T> {
     }
 
     pub(crate) fn gather_spec(&self, layout: &Layout) -> Spec {
-        Spec::of_gather(layout, T::TYPE, self.tag)
+        Spec { purpose: self.purpose, ..Spec::of_gather(layout, T::TYPE, self.tag) }
     }
 
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
         let fill = self.fill.map_or_else(|| identity(op, T::TYPE), T::to_raw);
-        let spec = Spec { is_unstored: !self.is_stored, ..Spec::new(layout, op, T::TYPE, self.tag, fill) };
+        let spec = Spec {
+            is_unstored: !self.is_stored,
+            purpose: self.purpose,
+            ..Spec::new(layout, op, T::TYPE, self.tag, fill)
+        };
         if self.is_complex { Spec { layout: Spec::complex_digest(layout.digest()), ..spec } } else { spec }
     }
 }

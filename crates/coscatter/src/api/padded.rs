@@ -16,8 +16,13 @@ fn rows(
     if ghosts.iter().skip(layout.dimensions()).any(|&layers| layers > 0) {
         return Err(format!("there are {ghosts:?} ghosts, but the layout has {} axes", layout.dimensions()));
     }
-    let mut due = 0;
-    let all = Vec::from_iter(layout.boxes_of(rank).map(|its| rows_of_box(layout, &its, ghosts, &mut due)));
+    let lay_out = |pads_empty_boxes: bool| {
+        let boxes = layout.boxes_of(rank).filter(|its| pads_empty_boxes || !its.iter().any(Range::is_empty));
+        let mut due = 0;
+        (Vec::from_iter(boxes.map(|its| rows_of_box(layout, &its, ghosts, &mut due))), due)
+    };
+    // In a halo's field an empty box has no ghosts. Here they mean nothing, so they may be there or not.
+    let (all, due) = Some(lay_out(true)).filter(|(_, due)| *due == values).unwrap_or_else(|| lay_out(false));
     if values != due && !layout.block(rank).is_empty() {
         return Err(format!("the array has {values} values, but this rank's box and its ghosts have {due}"));
     }

@@ -3,7 +3,8 @@
 use crate::api::input::Owner;
 use crate::api::scattered::Scattered;
 use crate::error::Result;
-use crate::progress::requests::{InCallback, RequestQueue, withheld};
+use crate::os::signals::with_signals;
+use crate::progress::requests::{InCallback, RequestQueue};
 use coscatter_base::{BadInput, Fault, Layout, Rank};
 use coscatter_core::node::{Answer, Ticket};
 use coscatter_data::combine::Element;
@@ -48,7 +49,7 @@ impl<T: Element> Pending<T> {
     pub fn wait(self) -> Result<Scattered<T>> {
         // Whether the callback's own round is cancelled behind a failure would depend on how far it has come.
         InCallback::check()?;
-        self.end(|answer| answer)
+        self.end(|_| true)
     }
 
     /// Like [`wait`](Self::wait), for a caller who will not see the error. A failure waits for its next call.
@@ -58,24 +59,23 @@ impl<T: Element> Pending<T> {
     #[doc(hidden)] // For Python, which raises an interruption in its place.
     pub fn wait_unheard(mut self, deadline: Option<Duration>, from_callback: bool) -> Result<Scattered<T>> {
         self.deadline = deadline.or(self.deadline);
-        self.end(|answer| match &answer {
-            Answer::Failed(_, Fault::BadInput { what: BadInput::Refused { why }, .. })
-                if from_callback && why.starts_with(CALLBACK_FAILED) =>
-            {
-                answer
-            }
-            _ => withheld(answer),
+        self.end(|answer| {
+            matches!(answer, Answer::Failed(_, Fault::BadInput { what: BadInput::Refused { why }, .. })
+                if from_callback && why.starts_with(CALLBACK_FAILED))
         })
     }
 
-    fn end(mut self, heard: impl FnOnce(Answer) -> Answer) -> Result<Scattered<T>> {
-        let call = crate::OneCall::enter();
-        let answer = self.requests.take(self.ticket, self.deadline).map(heard);
-        let result =
-            answer.and_then(|answer| Scattered::new(&self.requests, self.rank, &self.layout, answer));
-        drop(call);
-        drop(self.take_input());
-        result
+    /// Waits for the answer, and leaves the round in doubt unless the caller `is_told` of it.
+    pub(crate) fn end(mut self, is_told: impl FnOnce(&Answer) -> bool) -> Result<Scattered<T>> {
+        let _call = crate::OneCall::enter();
+        let answer = self.requests.take(self.ticket, self.deadline);
+        // The input's `Drop` may panic, and the caller has then heard of no failure.
+        if let Some(input) = self.take_input() {
+            with_signals(|| drop(input));
+        }
+        let answer =
+            answer.map(|answer| if is_told(&answer) { answer } else { self.requests.withhold(answer) })?;
+        Scattered::new(&self.requests, self.rank, &self.layout, answer)
     }
 
     /// Like [`wait`](Self::wait), with this deadline: [`InDoubt`](crate::Error::InDoubt) when it passes.

@@ -6,6 +6,7 @@ use crate::api::options::Options;
 use crate::api::pattern::Pattern;
 use crate::api::rewritten::Rewriting;
 use crate::api::scattered::{Commit, Scattered};
+use crate::api::steps::{Steps, Suspended};
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
@@ -13,7 +14,7 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{Cells, CheckpointRecord, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
+use coscatter_base::{Cells, CheckpointRecord, Collective, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
 use coscatter_core::CheckpointIndex;
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
@@ -21,13 +22,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-
-/// A gather of a grid's boxes that was left in doubt. Its output is whole if it has committed.
-pub(crate) struct DoubtedClaims {
-    pub round: Round,
-    /// The outputs of that call's gathers, of which it is the last.
-    pub outputs: Vec<Vec<u64>>,
-}
 
 /// One rank's handle on its job.
 ///
@@ -40,10 +34,11 @@ pub struct World {
     pub(crate) engine: Running,
     pub(crate) rank: Rank,
     pub(crate) job_config: JobConfig,
+    pub(crate) timeout: Duration,
     restarted: bool,
     /// Stands in for the current roster in a forked child.
     first_roster: Arc<Roster>,
-    pub(crate) doubted_claims: Mutex<Option<DoubtedClaims>>,
+    suspended: Suspended,
     /// That of the checkpoint which was last asked for.
     pub(crate) last_index: Mutex<Option<(Arc<CheckpointRecord>, Arc<CheckpointIndex>)>>,
     may_resize: bool,
@@ -110,9 +105,10 @@ impl World {
             engine,
             rank: settings.rank,
             job_config: settings.job_config,
+            timeout: settings.timeout,
             restarted,
             first_roster,
-            doubted_claims: Mutex::default(),
+            suspended: Mutex::default(),
             last_index: Mutex::default(),
             may_resize: config.resize,
             stored_layouts: Mutex::default(),
@@ -312,6 +308,17 @@ impl World {
 
     pub(crate) fn expect_scatter(&self, layout: &Layout, values: usize) {
         self.engine.requests.expect_scatter(&self.job_config, layout, values);
+    }
+
+    /// Begins a `call` whose values have this `shape`.
+    pub(crate) fn steps(
+        &self,
+        call: Collective,
+        shape: &[usize],
+        deadline: Option<Duration>,
+    ) -> Result<Steps<'_>> {
+        spare::make_room();
+        Steps::begin((&self.engine.requests, &self.suspended), (call, shape), deadline)
     }
 
     pub(crate) fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {

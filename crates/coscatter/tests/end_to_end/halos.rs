@@ -1,5 +1,6 @@
 //! Ghost cells and shared nodes. The simulator and the bindings' tests check their answers on many meshes.
 
+use crate::harness::PATIENCE;
 use crate::harness::threads::job;
 use coscatter::{Error, Fault, FieldMut, Layout, Options, Order, Rank, Sum};
 use std::sync::Barrier;
@@ -81,5 +82,61 @@ fn a_merge_and_a_gather_take_the_inside_of_a_padded_array_in_either_order() {
                 world.gather_into(&grid, &padded[world.rank()..], &cell, &mut out, options).unwrap_err();
             assert!(matches!(error.fault(), Some(Fault::BadInput { rank: Rank(1), .. })));
         }
+    });
+}
+
+#[test]
+fn resume_gives_the_failure_of_a_refusal_and_of_an_overdue_begin_that_were_in_doubt() {
+    let barrier = Barrier::new(2);
+    job(&[1, 1], |world| {
+        let (nodes, layout, is_early) =
+            (world.shared(&[7]).unwrap(), Layout::blocks(2, 2), world.rank() == 1);
+        let hasty = nodes.deadline(Duration::ZERO);
+        let failure = |call: &dyn Fn() -> Error, dropped_rounds| {
+            (!is_early).then(|| barrier.wait());
+            (0..dropped_rounds).for_each(|_| drop(world.begin(&layout, Sum, [0], [1], Options::new())));
+            if !is_early {
+                return nodes.combine(Sum, [&mut [1]]).unwrap_err();
+            }
+            let doubt = call();
+            barrier.wait();
+            assert!(matches!(doubt, Error::InDoubt { .. }), "{doubt}");
+            nodes.resume([&mut [1]]).unwrap_err()
+        };
+        let error = failure(&|| hasty.combine(Sum, [&mut [1, 1]]).unwrap_err(), 0);
+        assert!(matches!(error.fault(), Some(Fault::BadInput { rank: Rank(1), .. })), "{error}");
+        let error = failure(&|| hasty.begin(Sum, [&mut [1]]).unwrap_err(), 3);
+        assert_eq!(error.fault(), Some(&Fault::GaveUp { rank: Rank(1) }), "{error}");
+    });
+}
+
+#[test]
+fn a_commit_outlasts_a_wait_with_unfit_fields_and_a_call_that_is_turned_away() {
+    job(&[1, 1], |world| {
+        let (nodes, mut field) = (world.shared(&[7]).unwrap(), [1]);
+        let pending = nodes.begin(Sum, [&mut field]).unwrap();
+        assert!(pending.ready_within(PATIENCE));
+        assert!(matches!(pending.wait([&mut [1.0]]), Err(Error::Usage(_))));
+        let writes = world.accumulate::<f64>(&Layout::blocks(2, 2), Sum, Options::new()).unwrap();
+        assert!(matches!(nodes.combine(Sum, [&mut field]), Err(Error::Usage(_))));
+        assert!(matches!(nodes.begin(Sum, [&mut field]), Err(Error::Usage(_))));
+        nodes.resume([&mut field]).unwrap();
+        assert_eq!(field, [2]);
+        writes.finish().unwrap();
+    });
+}
+
+#[test]
+fn an_empty_box_has_no_ghosts_and_a_flat_field_of_such_boxes_no_items() {
+    job(&[1, 1], |world| {
+        let boxes = [[[0..2, 0..1], [2..2, 0..1]], [[2..2, 0..1], [0..0, 0..0]]];
+        let grid = Layout::from_boxes([2, 1], boxes, Order::C, false).unwrap();
+        let halo = world.halo(&grid, [1, 0], [true; 2]).unwrap();
+        let mut field = vec![1; [4, 0][world.rank()]];
+        let error = halo.combine(Sum, [&mut field, &mut vec![1; [2, 0][world.rank()]]]).unwrap_err();
+        assert!(error.fault().is_some() && error.to_string().contains("an empty box"), "{error}");
+        halo.combine(Sum, [&mut field]).unwrap();
+        world.scatter(&grid, Sum, &[1, 0], &[5]).unwrap().merge_into_padded(&mut field, [1, 0]).unwrap();
+        assert_eq!(field, [1, 2, 12, 1][..field.len()]);
     });
 }

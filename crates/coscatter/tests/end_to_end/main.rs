@@ -32,6 +32,7 @@ mod outsiders;
 mod own_writes;
 mod patterns;
 mod peaks;
+mod places;
 mod repairs;
 mod resizes;
 mod restarts;

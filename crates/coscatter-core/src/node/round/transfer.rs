@@ -28,7 +28,7 @@ impl Transfer {
     pub fn intent(&self) -> Intent {
         match self {
             Transfer::Scatter(it) => Intent::scatter(it.call().0),
-            Transfer::Gather(it) => Intent::Gather(it.call().0),
+            Transfer::Gather(it) => Intent::gather(it.call().0),
         }
     }
 

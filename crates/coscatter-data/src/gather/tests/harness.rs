@@ -257,7 +257,7 @@ impl Running {
             },
         )?;
         if let Some(source_report) = gather.take_source_report() {
-            *report = Some(Report::called(me, Intent::Gather(gather.call().0), source_report));
+            *report = Some(Report::called(me, Intent::gather(gather.call().0), source_report));
             if self.members.iter().all(|member| member.report.is_some()) {
                 self.make_plan();
                 is_busy = true;

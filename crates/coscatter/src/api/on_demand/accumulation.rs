@@ -1,6 +1,7 @@
 //! Writes that the caller adds as it goes, and that are never asked for again.
 //!
-//! Invariant: while a rank accumulates it makes no other collective call, so the round has its place however late it begins.
+//! Invariant: while a rank accumulates it makes no other collective call, and a failure that it hears meanwhile
+//! cancels the accumulation. So the round has the same place on every rank, however late it begins.
 
 use super::chunk::Chunk;
 use crate::api::input::{self, Index};
@@ -9,18 +10,22 @@ use crate::api::scattered::Scattered;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
-use crate::progress::requests::Accumulating;
+use crate::progress::requests::{Accumulating, InCallback};
 use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
+use coscatter_core::node::Answer;
 use coscatter_data::combine::Element;
 use std::fmt;
+use std::time::Duration;
 
 /// A scatter whose writes are being added, from [`World::accumulate`].
 ///
 /// If it is dropped unfinished, its round fails everywhere, and this rank's next call is [cancelled](Error::Cancelled).
+/// After a panic that waits for this rank's next collective call, or for the timeout: a panic that ends the rank is a crash.
 #[must_use = "only `finish` commits the writes"]
 pub struct Accumulation<T: Element> {
     chunk: Chunk<'static, i64, T>,
     rank: Rank,
+    timeout: Duration,
     /// Once its round has been waited for, the error of any further call.
     state: Result<Accumulating>,
 }
@@ -52,7 +57,12 @@ impl World {
     ) -> Result<Accumulation<T>> {
         spare::make_room();
         let state = Ok(Accumulating::enter(&self.engine.requests)?);
-        Ok(Accumulation { chunk: Chunk::new(self, (layout, op, options)), rank: self.rank, state })
+        Ok(Accumulation {
+            chunk: Chunk::new(self, (layout, op, options))?,
+            rank: self.rank,
+            timeout: self.timeout,
+            state,
+        })
     }
 }
 
@@ -96,7 +106,7 @@ impl<T: Element> Accumulation<T> {
     pub fn finish(mut self) -> Result<Scattered<T>> {
         self.enter()?;
         self.chunk.hand_over(true);
-        self.wait()
+        self.wait(|_| true)
     }
 
     /// Fails the round everywhere as bad input, in the place of [`finish`](Self::finish).
@@ -107,14 +117,27 @@ impl<T: Element> Accumulation<T> {
         })
     }
 
+    /// Like [`refuse`](Self::refuse), for a caller whose own error stands for the bad input. Any other failure waits for its next call.
+    #[doc(hidden)] // For Python, where an exception ends the block.
+    pub fn refuse_unheard(&mut self, why: &str) {
+        if self.enter().is_ok() {
+            self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
+            drop(self.wait(|answer| matches!(answer, Answer::Failed(_, Fault::BadInput { .. }))));
+        }
+    }
+
     #[inline]
     fn enter(&mut self) -> Result<()> {
         self.chunk.began = None;
         self.state.as_ref().map(drop).map_err(Error::clone)
     }
 
-    fn wait(&mut self) -> Result<Scattered<T>> {
-        let result = self.chunk.pending(self.rank).and_then(|it| crate::with_default_floats(|| it.wait()));
+    fn wait(&mut self, is_told: fn(&Answer) -> bool) -> Result<Scattered<T>> {
+        let is_told = if self.chunk.is_interrupted { |_: &Answer| false } else { is_told };
+        let result = self.chunk.pending(self.rank).and_then(|pending| {
+            InCallback::check()?;
+            crate::with_default_floats(|| pending.end(is_told))
+        });
         let finished = || Error::Usage("this accumulation is finished".into());
         self.state = Err(result.as_ref().err().cloned().unwrap_or_else(finished));
         result
@@ -122,16 +145,31 @@ impl<T: Element> Accumulation<T> {
 
     #[cold]
     fn failure(&mut self) -> Error {
-        self.wait().expect_err("a round whose input has no end commits nothing")
+        self.wait(|_| true).expect_err("a round whose input has no end commits nothing")
     }
 }
 
 impl<T: Element> Drop for Accumulation<T> {
     fn drop(&mut self) {
-        if self.state.is_ok() {
-            self.chunk.fail(BadInput::Refused { why: "it left its accumulation unfinished".into() });
-            drop(self.chunk.pending(self.rank));
+        let Ok(_open) = std::mem::replace(&mut self.state, Err(Error::Usage(String::new()))) else { return };
+        let unfinished = Unfinished { chunk: self.chunk.take(), rank: self.rank, _open };
+        if std::thread::panicking() && !self.chunk.requests.is_forked() {
+            self.chunk.requests.drop_if_caught(unfinished, self.timeout);
         }
+    }
+}
+
+/// Dropping this fails the round of an accumulation, and then lets its rank make other calls.
+struct Unfinished<T: Element> {
+    chunk: Chunk<'static, i64, T>,
+    rank: Rank,
+    _open: Accumulating,
+}
+
+impl<T: Element> Drop for Unfinished<T> {
+    fn drop(&mut self) {
+        self.chunk.fail(BadInput::Refused { why: "it left its accumulation unfinished".into() });
+        drop(self.chunk.pending(self.rank));
     }
 }
 

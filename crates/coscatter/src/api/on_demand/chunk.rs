@@ -11,9 +11,9 @@ use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::signals::Blocked;
-use crate::progress::requests::{RequestQueue, is_wanted};
+use crate::progress::requests::{Place, RequestQueue, is_wanted};
 use coscatter_base::{BadInput, Cells, Input, JobConfig, Layout, Next, Op, Rank, Writes};
-use coscatter_core::node::{Call, Request, Ticket};
+use coscatter_core::node::{Call, Ticket};
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::marker::PhantomData;
@@ -42,12 +42,13 @@ pub struct Chunk<'a, I, T> {
     values_before: usize,
     /// None if the writes can be made only once.
     ranges: Option<Ranges>,
-    requests: Arc<RequestQueue>,
+    pub(super) requests: Arc<RequestQueue>,
+    place: Place,
     call: (JobConfig, Layout, Op, Options<T>),
     /// The deadline counts from here. An `add` leaves it to its first wait, since reading the clock takes longer than a small one.
     pub(super) began: Option<Instant>,
     callback: PhantomData<&'a ()>,
-    is_interrupted: bool,
+    pub(super) is_interrupted: bool,
     /// From the first buffer on.
     round: Option<Begun<I, T>>,
     pub(super) has_stopped: bool,
@@ -175,24 +176,32 @@ impl<T: Element> Chunk<'_, i64, T> {
 }
 
 impl<I: Index, T: Element> Chunk<'_, I, T> {
-    pub(super) fn new(world: &World, (layout, op, options): (&Layout, Op, Options<T>)) -> Self {
+    pub(super) fn new(world: &World, (layout, op, options): (&Layout, Op, Options<T>)) -> Result<Self> {
         let call = (world.job_config, layout.clone(), op, options);
         let width = (call.1.dimensions(), call.1.components().max(1) as usize);
         let write_bytes = width.0 * size_of::<I>() + width.1 * size_of::<T>();
-        Chunk {
+        Ok(Chunk {
             buffer: Buffer::default(),
             width,
             most_writes: (call.0.chunk_bytes() / write_bytes).max(1),
             values_before: 0,
             ranges: None,
             requests: world.engine.requests.clone(),
+            place: world.engine.requests.place()?,
             call,
             began: Some(Instant::now()),
             callback: PhantomData,
             is_interrupted: false,
             round: None,
             has_stopped: false,
-        }
+        })
+    }
+
+    /// Moves the writes and their round into another chunk.
+    pub(super) fn take(&mut self) -> Self {
+        let (buffer, ranges, round) =
+            (std::mem::take(&mut self.buffer), self.ranges.take(), self.round.take());
+        Chunk { buffer, ranges, round, requests: self.requests.clone(), call: self.call.clone(), ..*self }
     }
 
     /// The round, to be waited for. A caller who gives up has still made its call.
@@ -324,7 +333,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             });
             let input = Rewriting::new(&options, layout, T::values(&[])).apply((job_config, layout), input);
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
-            let ticket = requests.open(|ticket| Request::Begin(ticket, call));
+            let ticket = requests.open_at(self.place, call);
             // A caller who has nothing more to make may drive the engine itself.
             (!is_whole).then(|| requests.wake_engine());
             (ticket, queue)

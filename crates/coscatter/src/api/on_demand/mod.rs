@@ -129,7 +129,7 @@ impl World {
         spare::make_room();
         let _in_callback = InCallback::enter()?;
         self.engine.requests.check_not_accumulating()?;
-        let mut chunk = Chunk::new(self, (layout, op, options));
+        let mut chunk = Chunk::new(self, (layout, op, options))?;
         chunk.fill(items, |range, out| match callback(range.clone(), out) {
             None => Ok(()),
             Some(complaint) => {

@@ -2,9 +2,12 @@
 
 use super::RequestQueue;
 use crate::error::{Error, Result};
+use crate::os::threads;
 use std::cell::Cell;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, PoisonError};
+use std::time::Duration;
 
 thread_local! {
     static IS_IN_CALLBACK: Cell<bool> = const { Cell::new(false) };
@@ -40,6 +43,7 @@ impl Accumulating {
     pub fn enter(requests: &Arc<RequestQueue>) -> Result<Accumulating> {
         InCallback::check()?;
         requests.commit_state()?;
+        requests.check_not_accumulating()?;
         Accumulating::check(requests.is_accumulating.swap(true, SeqCst))
             .map(|()| Accumulating(requests.clone()))
     }
@@ -58,6 +62,30 @@ impl Drop for Accumulating {
 
 impl RequestQueue {
     pub fn check_not_accumulating(&self) -> Result<()> {
+        if self.is_accumulating.load(SeqCst) && !self.is_forked() {
+            self.replace_unwound(None);
+        }
         Accumulating::check(self.is_accumulating.load(SeqCst))
+    }
+
+    /// Puts off the drop of what a panic has `unwound` until this rank's next collective call, or for a `timeout`.
+    ///
+    /// Until then the panic may yet end the rank, and the others must hear of that as a crash, which they can outlast.
+    pub fn drop_if_caught(self: &Arc<Self>, unwound: impl Send + 'static, timeout: Duration) {
+        let ((is_held, dropped), requests) = (channel::<()>(), self.clone());
+        self.replace_unwound(Some(Box::new((unwound, is_held))));
+        let watch = move || {
+            if dropped.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
+                requests.replace_unwound(None);
+            }
+        };
+        if threads::spawn("coscatter-drop", watch).is_err() {
+            self.replace_unwound(None);
+        }
+    }
+
+    /// The old one is dropped under the lock, so that no call overtakes its round.
+    fn replace_unwound(&self, new: Option<Box<dyn Send>>) {
+        *self.unwound.lock().unwrap_or_else(PoisonError::into_inner) = new;
     }
 }

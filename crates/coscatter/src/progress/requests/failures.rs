@@ -1,15 +1,40 @@
 //! Turns answers into errors, and tells the node when a caller has been given a failure.
 
 use super::{End, RequestQueue, State};
-use crate::error::Error;
-use coscatter_base::{Outcome, Rank, Round};
+use crate::error::{Error, Result};
+use coscatter_base::{Fault, Outcome, Rank, Round};
 use coscatter_core::node::{Answer, Request};
 
+/// Where a call stands among the calls of its rank: behind the last failure that had been heard when it was made.
+///
+/// A call that begins a round later than that keeps this, so that it is cancelled just as if it had begun at once.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) struct Place(Option<Round>);
+
+impl State {
+    fn place(&self) -> Place {
+        Place(self.heard.as_ref().map(|(round, _)| *round))
+    }
+
+    /// The answer for a round of the call at `place`, if a failure has been heard since that call was made.
+    pub(super) fn cancellation(&self, place: Place) -> Option<Answer> {
+        let (round, fault) = self.heard.as_ref().filter(|_| self.place() > place)?;
+        Some(Answer::Cancelled(*round, fault.clone()))
+    }
+}
+
 impl RequestQueue {
+    /// That of a call that is made now.
+    pub fn place(&self) -> Result<Place> {
+        Ok(self.enter()?.place())
+    }
+
     /// The error for the answer to a collective call. It must be handed to the caller: the node is told so.
     pub fn hand_over(&self, answer: Answer) -> Error {
         match answer {
-            Answer::Failed(round, _) | Answer::Cancelled(round, _) => self.hear_of_failure(round),
+            Answer::Failed(round, ref fault) | Answer::Cancelled(round, ref fault) => {
+                self.hear_of_failure(round, fault)
+            }
             Answer::InDoubt(round, _) => self.doubt(round),
             _ => {}
         }
@@ -39,14 +64,11 @@ impl RequestQueue {
                 .is_ok_and(|it| it.commit_state.decided() == round && !it.cancelled.contains(&round))
     }
 
-    /// Whether this is a gather that committed after it had been left in doubt, and no collective call has been made since.
+    /// Whether this round was left in doubt, and no collective call has been made since.
     ///
     /// Later rounds may have failed meanwhile, without this rank.
-    pub fn gathered_last_in_doubt(&self, round: Round) -> bool {
-        self.enter().is_ok_and(|it| {
-            it.last_call_in_doubt == Some(round)
-                && matches!(it.commit_state.outcome(round), Some(Outcome::Gathered(_)))
-        })
+    pub fn is_last_in_doubt(&self, round: Round) -> bool {
+        self.enter().is_ok_and(|it| it.last_call_in_doubt == Some(round))
     }
 
     fn doubt(&self, round: Round) {
@@ -60,11 +82,11 @@ impl RequestQueue {
         doubted.insert(round);
     }
 
-    fn hear_of_failure(&self, round: Round) {
+    fn hear_of_failure(&self, round: Round, fault: &Fault) {
         if let Ok(mut state) = self.enter()
-            && round > state.heard
+            && Place(Some(round)) > state.place()
         {
-            (state.heard, state.given_before_failure) = (round, state.tickets_given);
+            (state.heard, state.given_before_failure) = (Some((round, fault.clone())), state.tickets_given);
             let State { doubted, cancelled, .. } = &mut *state;
             cancelled.append(doubted);
             cancelled.retain(|&it| it > round);
@@ -114,7 +136,7 @@ fn the_failure_of_a_call_in_doubt_is_heard_though_an_earlier_call_fell_in_doubt_
     let poll = mio::Poll::new().unwrap();
     let requests = RequestQueue::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(), None);
     [2, 1].into_iter().for_each(|round| _ = requests.hand_over(Answer::InDoubt(Round(round), Vec::new())));
-    requests.hand_over_outcome(Round(2), Answer::Failed(Round(2), coscatter_base::Fault::Forgotten));
+    requests.hand_over_outcome(Round(2), Answer::Failed(Round(2), Fault::Forgotten));
     let mut messages = Vec::new();
     requests.collect(&mut messages);
     use super::Message;

@@ -3,7 +3,7 @@
 use super::RequestQueue;
 use crate::error::Result;
 use crate::os::signals::with_signals;
-use coscatter_core::node::{Answer, Ticket};
+use coscatter_core::node::{Answer, Request, Ticket};
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
@@ -61,18 +61,31 @@ impl RequestQueue {
                 return self.take(ticket, Some(Duration::ZERO));
             }
             if !with_signals(&mut *go_on) {
-                return self.take(ticket, Some(Duration::ZERO)).map(withheld);
+                return self.take(ticket, Some(Duration::ZERO)).map(|answer| self.withhold(answer));
             }
         }
     }
-}
 
-/// The answer for a caller who gets a panic or an interruption in its place, and so never sees a failure.
-///
-/// It is left in doubt: its next call, or `outcome`, gives the failure, which may be a restart.
-pub(crate) fn withheld(answer: Answer) -> Answer {
-    match answer {
-        Answer::Failed(round, _) | Answer::Cancelled(round, _) => Answer::InDoubt(round, Vec::new()),
-        _ => answer,
+    /// Makes a request that the node answers at once, and that no interruption ends.
+    pub fn ask_briefly(&self, request: impl FnOnce(Ticket) -> Request) -> Result<Answer> {
+        with_question(None, || self.ask(None, request))
+    }
+
+    /// The answer for a caller who gets a panic or an interruption in its place, and so sees no outcome.
+    ///
+    /// It is left in doubt. Its next call, or `outcome`, gives a failure, which may be a restart. A commit changes none of its
+    /// arrays, and is kept for `outcome` or `resume`.
+    pub fn withhold(&self, answer: Answer) -> Answer {
+        let round = match answer {
+            Answer::Failed(round, _) | Answer::Cancelled(round, _) | Answer::Gathered(round, _) => round,
+            Answer::Committed { record, block, .. } => {
+                if let Some(block) = block.filter(|_| record.spec.is_unstored) {
+                    self.tell(Request::Unclaim(record, block));
+                }
+                record.round
+            }
+            _ => return answer,
+        };
+        Answer::InDoubt(round, Vec::new())
     }
 }

@@ -8,21 +8,22 @@ mod rounds;
 mod tickets;
 
 pub(crate) use callbacks::{Accumulating, InCallback};
+pub(crate) use failures::Place;
+pub(crate) use interrupts::is_wanted;
 pub use interrupts::while_wanted;
-pub(crate) use interrupts::{is_wanted, withheld};
 pub(crate) use permits::{Permit, Permits};
 
 use crate::error::{Error, Result};
 use crate::os::signals::{Blocked, Guard, Monitor};
 use crate::os::{logs, spare};
-use coscatter_base::{CheckpointRecord, CommitState, Roster, Round};
+use coscatter_base::{CheckpointRecord, CommitState, Fault, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use coscatter_os::shield_locks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
@@ -81,6 +82,8 @@ struct Slot {
     open: bool,
     /// Nobody will take the answer.
     abandoned: bool,
+    /// It counts like an abandoned one, but its answer is kept.
+    is_aside: bool,
     /// Its caller's deadline has passed.
     given_up: bool,
     /// A caller has slept for it before.
@@ -101,7 +104,7 @@ struct State {
     roster: Option<Arc<Roster>>,
     commit_state: Arc<CommitState>,
     /// The last failure that a collective call has been given, and the calls since that were in doubt and may fail.
-    heard: Round,
+    heard: Option<(Round, Fault)>,
     doubted: BTreeSet<Round>,
     /// The numbers after that failure under which a call was in doubt, and is cancelled.
     cancelled: BTreeSet<Round>,
@@ -133,6 +136,8 @@ pub(crate) struct RequestQueue {
     /// For an engine that polls, which would otherwise take the lock all the time.
     has_messages: AtomicBool,
     is_accumulating: AtomicBool,
+    /// An accumulation that a panic has dropped, until it is known whether the rank outlives that panic.
+    unwound: Mutex<Option<Box<dyn Send>>>,
     /// Where the engine logs.
     logs: tracing::Dispatch,
     waker: Arc<mio::Waker>,
@@ -162,6 +167,7 @@ impl RequestQueue {
             state,
             has_messages: AtomicBool::new(false),
             is_accumulating: AtomicBool::new(false),
+            unwound: Mutex::default(),
             logs,
             waker,
             process,

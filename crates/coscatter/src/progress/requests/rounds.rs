@@ -54,9 +54,15 @@ impl RequestQueue {
 
     /// A gather's output. Without the memory for it, the round is refused.
     pub fn output<T: Element>(&self, values: usize) -> Result<Vec<T>> {
+        self.output_within(values, None)
+    }
+
+    pub fn output_within<T: Element>(&self, values: usize, deadline: Option<Duration>) -> Result<Vec<T>> {
         let output = bytemuck::allocation::try_zeroed_vec(values);
         spare::make_room();
-        output.map_err(|()| self.refuse(&format!("there is no memory for the {values} values asked for")))
+        output.map_err(|()| {
+            self.refuse_within(&format!("there is no memory for the {values} values asked for"), deadline)
+        })
     }
 
     /// What a gather's caller gets for its answer.

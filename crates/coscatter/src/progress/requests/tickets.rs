@@ -1,10 +1,10 @@
 //! How a caller makes a request, and waits for its answer.
 
-use super::{End, InCallback, Message, RequestQueue, Slot, State, Wake};
+use super::{End, InCallback, Message, Place, RequestQueue, Slot, State, Wake};
 use crate::error::{Error, Result};
 use crate::os::signals::Guard;
 use crate::os::{logs, spare};
-use coscatter_core::node::{Answer, Event, Request, Ticket};
+use coscatter_core::node::{Answer, Call, Event, Request, Ticket};
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,12 @@ impl RequestQueue {
     /// Without, its caller is about to wait for it.
     pub fn begin(&self, most_open: Option<usize>, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         InCallback::check()?;
-        self.submit(most_open, if most_open.is_some() { Wake::Now } else { Wake::WhenWaiting }, request)
+        self.submit(
+            self.enter_running()?,
+            most_open,
+            if most_open.is_some() { Wake::Now } else { Wake::WhenWaiting },
+            request,
+        )
     }
 
     /// Waits while only dropped rounds keep another from being begun, and says whether that is over.
@@ -21,7 +26,7 @@ impl RequestQueue {
     /// When those are decided is up to the other ranks, so a refusal for their sake would differ between ranks.
     pub fn await_dropped(&self, most_open: usize, patience: Duration) -> bool {
         let is_over = |state: &State| {
-            let held = state.open_rounds().filter(|slot| !slot.abandoned).count();
+            let held = state.open_rounds().filter(|slot| !slot.abandoned && !slot.is_aside).count();
             state.end.is_some() || held >= most_open || state.open_rounds().count() < most_open
         };
         InCallback::check()
@@ -31,13 +36,22 @@ impl RequestQueue {
 
     /// Makes a request whose answer is taken later. Until then, only [`wake_engine`](RequestQueue::wake_engine) sets it going.
     pub fn open(&self, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
-        self.submit(None, Wake::WhenWaiting, request)
+        self.submit(self.enter_running()?, None, Wake::WhenWaiting, request)
+    }
+
+    /// The same for a round of the call at `place`.
+    pub fn open_at(&self, place: Place, call: Call) -> Result<Ticket> {
+        let mut state = self.enter_running()?;
+        let Some(cancelled) = state.cancellation(place) else {
+            return self.submit(state, None, Wake::WhenWaiting, |ticket| Request::Begin(ticket, call));
+        };
+        Ok(state.new_ticket(Slot { answer: Some(cancelled), ..Slot::default() }))
     }
 
     /// Makes a request, and waits for its answer.
     pub fn ask(&self, deadline: Option<Duration>, request: impl FnOnce(Ticket) -> Request) -> Result<Answer> {
         InCallback::check()?;
-        self.take(self.submit(None, Wake::WhenWaiting, request)?, deadline)
+        self.take(self.submit(self.enter_running()?, None, Wake::WhenWaiting, request)?, deadline)
     }
 
     /// Like [`RequestQueue::ask`], but it also gives up when `go_on` says no.
@@ -48,20 +62,26 @@ impl RequestQueue {
         request: impl FnOnce(Ticket) -> Request,
     ) -> Result<Answer> {
         InCallback::check()?;
-        self.take_while(self.submit(None, Wake::WhenWaiting, request)?, deadline, go_on)
+        self.take_while(
+            self.submit(self.enter_running()?, None, Wake::WhenWaiting, request)?,
+            deadline,
+            go_on,
+        )
+    }
+
+    fn enter_running(&self) -> Result<Guard<'_, State>> {
+        spare::make_room();
+        let state = self.enter()?;
+        state.end.as_ref().map(End::error).map_or(Ok(state), Err)
     }
 
     fn submit(
         &self,
+        mut state: Guard<'_, State>,
         most_open: Option<usize>,
         wake: Wake,
         request: impl FnOnce(Ticket) -> Request,
     ) -> Result<Ticket> {
-        spare::make_room();
-        let mut state = self.enter()?;
-        if let Some(end) = &state.end {
-            return Err(end.error());
-        }
         if let Some(most) = most_open
             && state.open_rounds().count() >= most
         {
@@ -69,9 +89,7 @@ impl RequestQueue {
                 "{most} round(s) are open already, which is the most; wait for one, or raise COSCATTER_KEEP"
             )));
         }
-        state.tickets_given += 1;
-        let ticket = Ticket(state.tickets_given);
-        state.slots.insert(ticket, Slot { open: most_open.is_some(), ..Slot::default() });
+        let ticket = state.new_ticket(Slot { open: most_open.is_some(), ..Slot::default() });
         let request = request(ticket);
         state.last_call_in_doubt.take_if(|_| matches!(request, Request::Begin(..)));
         self.push(state, Message::Event(Event::Request(request)), wake).map(|()| ticket)
@@ -161,6 +179,12 @@ impl RequestQueue {
         self.tell(Request::GiveUp(ticket));
     }
 
+    /// Says that this ticket's answer may never be taken.
+    pub fn set_aside(&self, ticket: Ticket) {
+        let Ok(mut state) = self.enter() else { return };
+        state.slots.entry(ticket).and_modify(|slot| slot.is_aside = true);
+    }
+
     /// Says that nobody will take this ticket's answer.
     pub fn abandon(&self, ticket: Ticket) {
         let Ok(mut state) = self.enter() else { return };
@@ -172,10 +196,18 @@ impl RequestQueue {
 }
 
 impl State {
+    fn new_ticket(&mut self, slot: Slot) -> Ticket {
+        self.tickets_given += 1;
+        self.slots.insert(Ticket(self.tickets_given), slot);
+        Ticket(self.tickets_given)
+    }
+
     /// A round begun behind a failure is cancelled. It must not block the retry until the engine says so, or it is waited for.
     fn open_rounds(&self) -> impl Iterator<Item = &Slot> {
         let is_over = |ticket: &Ticket, slot: &Slot| {
-            ticket.0 <= self.given_before_failure && !matches!(slot.answer, Some(Answer::Committed { .. }))
+            (slot.is_aside && slot.answer.is_some())
+                || (ticket.0 <= self.given_before_failure
+                    && !matches!(slot.answer, Some(Answer::Committed { .. })))
         };
         self.slots
             .iter()
@@ -207,7 +239,6 @@ impl State {
 mod tests {
     use super::*;
     use coscatter_base::{Fault, Round};
-    use coscatter_core::node::Call;
     use std::sync::Arc;
 
     #[test]

@@ -1,0 +1,204 @@
+"""Calls that are interrupted, short of memory or unlike each other, on two ranks. The argument names the case."""
+
+import contextlib
+import resource
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import coscatter
+from coscatter import Cancelled, Layout, RoundFailed, UsageError
+
+
+class TimeIsUp(Exception):
+    pass
+
+
+def until(is_so):
+    while not is_so():
+        time.sleep(0.01)
+
+
+@contextlib.contextmanager
+def interrupted(world, /):
+    """A handler raises TimeIsUp in rank 0's call, once its round has been decided beneath that handler."""
+    name = world.allreduce("sum", np.random.default_rng().integers(2**60))
+    is_in_handler, last = Path(tempfile.gettempdir(), f"handler-{name}"), world.status()["decided"] + 1
+    if world.rank == 1:
+        until(is_in_handler.exists)
+        yield
+        return
+
+    def handler(number, frame):
+        if world.status()["stage"] == "idle":
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            return
+        is_in_handler.touch()
+        until(lambda: world.status()["decided"] >= last)
+        with contextlib.suppress(RoundFailed):
+            world.outcome(last)
+        raise TimeIsUp
+
+    signal.signal(signal.SIGALRM, handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.1)
+    with pytest.raises(TimeIsUp):
+        yield
+
+
+def an_interrupted_call_changes_no_array_and_leaves_its_commit(world):
+    layout, array = Layout.blocks(2, 2), np.ones(1)
+    nodes, pattern = world.shared([7]), world.pattern(layout, [0, 1])
+    with interrupted(world):
+        pattern.scatter("sum", [2.0, 2.0], out=array)
+    assert array == [1, 4][world.rank]
+    with interrupted(world), world.accumulate(layout, "sum", out=array) as writes:
+        writes.add([0, 1], [3.0, 3.0])
+    assert array == [1, 6][world.rank]
+    with interrupted(world):
+        nodes.combine("sum", array)
+    if world.rank == 0:
+        assert array == 1
+        nodes.resume(array)
+    assert array == 7
+
+
+def an_interrupted_question_is_answered_when_it_is_asked_again(world):
+    for call, due in [
+        (world.wants_checkpoint, False),
+        (lambda: world.grid([2], [(world.rank, world.rank + 1)]), Layout.even_grid([2], [2])),
+    ]:
+        with interrupted(world):
+            assert call() == due
+        assert world.rank == 1 or call() == due
+
+
+def a_handlers_exception_leaves_an_accumulation_and_its_failure_comes_next(world):
+    layout, cells = Layout.blocks(4_000_000, 2), np.arange(4_000_000)
+    with interrupted(world):
+        if world.rank == 0:
+            with world.accumulate(layout, "sum", dtype=cells.dtype) as writes:
+                writes.add(cells, cells)
+    with pytest.raises(RoundFailed, match="no reason"):
+        world.refuse("no reason") if world.rank else world.allreduce("sum", 1)
+
+
+def no_signal_is_lost_while_an_exception_fails_a_round(world):
+    class Signalling(Exception):
+        def __repr__(self):
+            signal.raise_signal(signal.SIGINT)
+
+        __str__ = __repr__
+
+    def fail(*_):
+        raise Signalling
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt), world.accumulate(Layout.blocks(2, 2), "sum"):
+        fail()
+    with pytest.raises(Cancelled, match="unfinished"):
+        world.allreduce("sum", 1)
+    with pytest.raises(KeyboardInterrupt):
+        world.scatter_from(Layout.blocks(2, 2), "sum", 1, fail)
+    with pytest.raises(RoundFailed):
+        world.outcome(2)
+    try:
+        world.allreduce("sum", 1)
+    except Cancelled:
+        world.allreduce("sum", 1)
+
+
+def a_halos_round_is_resumed_after_an_exception_has_ended_its_block(world):
+    nodes, field = world.shared([7]), np.ones(1)
+    for total in [2, 4, 8, 16, 32]:
+        try:
+            with nodes.begin("sum", field):
+                1 / world.rank
+        except ZeroDivisionError:
+            assert field == total / 2
+            nodes.resume(field)
+        assert field == total
+    for _ in range(5):
+        with contextlib.suppress(TimeIsUp), nodes.begin("sum", field):
+            raise TimeIsUp
+    for pending in [world.begin(Layout.blocks(2, 2), "sum", [0], [1]) for _ in range(3)]:
+        pending.wait()
+    nodes.combine("sum", field)
+    with pytest.raises(UsageError, match="no round of this halo"):
+        nodes.resume(field)
+    assert field == 64
+
+
+def a_halos_commit_needs_no_more_memory(world):
+    copies = [1, 2_000_000][world.rank]
+    nodes, field = world.shared(np.zeros(copies, int)), np.ones((copies, 6))
+    pending, limits = nodes.begin("sum", field), resource.getrlimit(resource.RLIMIT_AS)
+    assert pending.ready(100)
+    used = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    if world.rank == 1:
+        resource.setrlimit(resource.RLIMIT_AS, (used + (20 << 20), limits[1]))
+    pending.wait()
+    resource.setrlimit(resource.RLIMIT_AS, limits)
+    assert (field == 2_000_001).all()
+
+
+def a_halo_refuses_an_operation_that_its_items_lack(world):
+    nodes, located = world.shared([7]), coscatter.located([1.0], [70])
+    for op, field in [
+        ("max", np.array([1 + 9j])),
+        ("minloc", np.array([1 + 9j])),
+        ("min", located),
+        ("sum", located),
+        ("minloc", np.ones((1, 2))),
+    ]:
+        for call in [nodes.combine, lambda *arguments: nodes.begin(*arguments).wait()]:
+            with pytest.raises(RoundFailed, match="bad input.* (complex|located) values"):
+                call(op, field)
+
+
+def a_halo_refuses_fields_that_overlap_in_part(world):
+    nodes, array = world.shared([7, 8]), np.ones(4)
+    windows = np.lib.stride_tricks.as_strided(array, (2, 2), (8, 8))
+    for fields in [(array[:2], array[1:3]), (array[:2], array[1::-1]), (windows,)]:
+        with pytest.raises(RoundFailed, match="overlap|share their memory"):
+            nodes.combine("sum", *fields)
+    nodes.combine("sum", array[::2], array[1::2])
+    assert (array == 2).all()
+
+
+def flat_fields_of_empty_boxes_count_as_whole_fields(world):
+    grid = Layout.grid((2, 1), [[[(0, 1), (0, 1)], [(1, 2), (0, 1)]], [[(0, 0), (0, 0)]] * 2], periodic=True)
+    for count in [1, 2, 3]:
+        fields = [np.ones([6, 0][world.rank]) for _ in range(count)]
+        world.halo(grid, [1, 0]).combine("sum", *fields)
+        assert world.rank == 1 or np.array_equal(fields, [[1, 3, 1] * 2] * count)
+
+
+def ranks_that_divide_their_values_differently_are_a_mismatch(world):
+    nodes, table = world.shared([7]), np.arange(6.0).reshape(2, 3)
+    for call, arguments in [
+        (world.allreduce, [[table], [table.T]]),
+        (world.allreduce, [[np.ones((2, 900))], [np.ones((900, 2))]]),
+        (nodes.combine, [[np.array([1 + 2j])], [np.ones((1, 2))]]),
+        (nodes.combine, [[np.ones(1), np.ones((1, 3))], [np.ones((1, 3)), np.ones(1)]]),
+    ]:
+        with pytest.raises(RoundFailed) as failure:
+            call("sum", *arguments[world.rank])
+        assert failure.value.fault == "mismatch"
+    for shaped in [table, np.ones((2, 900))]:
+        mine = [shaped, shaped.ravel()][world.rank]
+        assert np.array_equal(world.allreduce("sum", mine), 2 * mine)
+    vector = np.ones((1, 2))
+    for total in [2, 4, 8]:
+        nodes.combine("sum", *([vector] if world.rank else vector.T))
+        assert (vector == total).all()
+
+
+with coscatter.join(budget="16MiB") as world:
+    globals()[sys.argv[1]](world)
+    assert world.allreduce("sum", 100) == 200
+print("passed")
