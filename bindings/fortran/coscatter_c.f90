@@ -82,8 +82,11 @@ module coscatter_c
   procedure(json_call), bind(C, name='coscatter_stats_json') :: c_stats_json
 
   interface
-    integer(c_int32_t) function c_allreduce(world, op, values, out, options) bind(C, name='coscatter_allreduce')
+    integer(c_int32_t) function c_allreduce(world, op, values, shape, dimensions, out, options) &
+      bind(C, name='coscatter_allreduce_shaped')
       import
+      integer(c_size_t), intent(in) :: shape(*)
+      integer(c_size_t), value :: dimensions
       type(c_ptr), value :: world, out
       integer(c_int32_t), value :: op
       type(c_array), value :: values

@@ -180,7 +180,8 @@ contains
       return
     end if
     call pack_output(values)
-    status = c_allreduce(world%handle, op, row_of(values), values%row, options)
+    status = c_allreduce(world%handle, op, row_of(values), int(values%extents(values%rank:1:-1), c_size_t), &
+                         int(values%rank, c_size_t), values%row, options)
     call release_row(values, OUTPUT)
   end function
 

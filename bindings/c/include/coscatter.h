@@ -443,6 +443,16 @@ coscatter_status coscatter_allreduce(const struct coscatter_world *world,
                                      void *out,
                                      const struct coscatter_options *options);
 
+// Collective: coscatter_allreduce of an array whose `shape` has so many `dimensions`, the slowest first.
+// Ranks that differ in it are a mismatch.
+coscatter_status coscatter_allreduce_shaped(const struct coscatter_world *world,
+                                            coscatter_op op,
+                                            struct coscatter_array values,
+                                            const size_t *shape,
+                                            size_t dimensions,
+                                            void *out,
+                                            const struct coscatter_options *options);
+
 // Collective: commits this rank's `count` `items`, on its disk and its partner's, together with the scatters whose
 // numbers are in `rounds`. Each must be kept, or be named by the last checkpoint. They and the items last until the
 // next checkpoint has committed. Ranks may differ in `count`, and must agree on `item_bytes`, `rounds` and the tag.

@@ -22,14 +22,32 @@ pub unsafe extern "C" fn coscatter_allreduce(
     out: *mut c_void,
     options: Option<&Options>,
 ) -> Code {
+    // SAFETY: the caller's, and there are no extents to read.
+    unsafe { coscatter_allreduce_shaped(world, op, values, std::ptr::null(), 0, out, options) }
+}
+
+/// Collective: coscatter_allreduce of an array whose `shape` has so many `dimensions`, the slowest first.
+/// Ranks that differ in it are a mismatch.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_allreduce_shaped(
+    world: Option<&WorldHandle>,
+    op: OpCode,
+    values: Array,
+    shape: *const usize,
+    dimensions: usize,
+    out: *mut c_void,
+    options: Option<&Options>,
+) -> Code {
     guard(|| {
         let world = &given(world, "world")?.0;
         let checked = || {
             let (op, (item, values), options) =
                 (op_of(op)?, values.flat()?, options.copied().unwrap_or_default());
             item.check(op)?;
+            // SAFETY: the caller has so many extents.
+            let shape = unsafe { args::items(shape, dimensions, "shape")?.as_ref() };
             // SAFETY: the arrays are valid during this call, and have the type that `values` names.
-            unsafe { with_element!(item.ty(), reduce((world, op), (item, values), out, options)) }
+            unsafe { with_element!(item.ty(), reduce((world, op, shape), (item, values), out, options)) }
         };
         Ok(checked().unwrap_or_else(|why| Err(world.refuse_within(&why, Options::deadline_of(options))))?)
     })
@@ -38,7 +56,7 @@ pub unsafe extern "C" fn coscatter_allreduce(
 /// # Safety
 /// `values` and `out` hold equally many `T`s.
 unsafe fn reduce<T: Element>(
-    (world, op): (&World, Op),
+    (world, op, shape): (&World, Op, &[usize]),
     (item, values): (Item, Array),
     out: *mut c_void,
     options: Options,
@@ -50,7 +68,7 @@ unsafe fn reduce<T: Element>(
     // SAFETY: the caller vouches for both arrays, and the first is no longer in use when the second is.
     Ok(unsafe {
         world
-            .allreduce_with(op, values.as_ref(), options.of_items(item))
+            .allreduce_shaped(op, (values.as_ref(), shape), options.of_items(item))
             .map(|all| out.as_mut().copy_from_slice(&all))
     })
 }

@@ -43,6 +43,12 @@ program shorthands
   call coscatter_allreduce(world, COSCATTER_SUM, mass)
   call coscatter_allreduce(world, COSCATTER_SUM, terms(::2))
   if (mass /= 1 .or. any(terms /= [3d16, 1d0, -3d16])) error stop 'an allreduce'
+  block
+    integer :: table(2 + world%rank/2, 3 - world%rank/2), status
+    table = 1
+    call coscatter_allreduce(world, COSCATTER_SUM, table, stat=status)
+    if (status /= COSCATTER_FAILED .or. any(table /= 1)) error stop 'an allreduce of two shapes'
+  end block
   call coscatter_close(world)
   print '(a)', 'passed'
 end program
