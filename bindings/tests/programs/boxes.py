@@ -46,8 +46,8 @@ def every_call_takes_an_array_for_each_box(world, mine, order):
         result.read(np.argwhere(IS_COVERED)), whole[IS_COVERED]
     )
 
-    padded = [np.zeros(np.add(block.shape, [2, 2, 0])) for block in result.local_blocks]
-    insides = [array[1:-1, 1:-1] for array in padded]
+    padded = [np.zeros(np.add(block.shape, [2, 2, 0] if block.size else 0)) for block in result.local_blocks]
+    insides = [array[1:-1, 1:-1] if array.size else array for array in padded]
     result.merge_into(insides)
     for block in [insides, result.local]:
         found = world.gather(level, block, everywhere, outside="skip", out=np.zeros_like(values))

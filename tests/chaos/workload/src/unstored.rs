@@ -74,10 +74,13 @@ impl Unstored {
     }
 
     fn padded(&self, own: &Cuboid) -> Vec<Place> {
+        if volume(own) == 0 {
+            return Vec::new();
+        }
         let Grid { shape, fortran, periodic, .. } = &self.grid;
         let extent = |axis: usize| own[axis].end - own[axis].start + 2 * self.ghosts[axis];
         let place = |mut at: u64| {
-            let (mut node, mut is_ghost) = ((volume(own) > 0).then_some(0), false);
+            let (mut node, mut is_ghost) = (Some(0), false);
             for turn in 0..shape.len() {
                 let axis = if *fortran { turn } else { shape.len() - 1 - turn };
                 let index = (own[axis].start + at % extent(axis)) as i64 - self.ghosts[axis] as i64;
