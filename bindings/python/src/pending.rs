@@ -50,7 +50,8 @@ impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
     }
 
     fn give_up(self: Box<Self>, from_callback: bool) {
-        drop(self.0.wait_unheard(Some(Duration::ZERO), from_callback));
+        let at_once = Some(Duration::ZERO);
+        if from_callback { self.0.wait_after_callback(at_once) } else { drop(self.0.wait_unheard(at_once)) }
     }
 }
 

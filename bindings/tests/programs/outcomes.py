@@ -104,12 +104,21 @@ def no_signal_is_lost_while_an_exception_fails_a_round(world):
         world.allreduce("sum", 1)
     with pytest.raises(KeyboardInterrupt):
         world.scatter_from(Layout.blocks(2, 2), "sum", 1, fail)
-    with pytest.raises(RoundFailed):
-        world.outcome(2)
-    try:
-        world.allreduce("sum", 1)
-    except Cancelled:
-        world.allreduce("sum", 1)
+
+
+def ctrl_c_in_a_callback_is_the_only_news_of_its_failure(world):
+    def writes(step):
+        if (step % 2, world.rank) == (1, 0):
+            raise KeyboardInterrupt
+        return [0, 1], [float(step)] * 2
+
+    for step in range(40):
+        try:
+            result = world.scatter_from(Layout.blocks(2, 2), "sum", 1, lambda *_, step=step: writes(step))
+        except [KeyboardInterrupt, RoundFailed][world.rank] as error:
+            assert step % 2 == 1 and getattr(error, "fault", "bad_input") == "bad_input"
+        else:
+            assert result.local == 2 * step
 
 
 def a_halos_round_is_resumed_after_an_exception_has_ended_its_block(world):

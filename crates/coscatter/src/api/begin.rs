@@ -111,7 +111,16 @@ impl<T: Element> Pending<T> {
         // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
         let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
         let ticket = requests.begin(most_open, |ticket| Request::Begin(ticket, call))?;
-        let pending = Pending { requests, ticket, rank, layout, deadline, input, element: PhantomData };
+        let pending = Pending {
+            requests,
+            ticket,
+            rank,
+            layout,
+            deadline,
+            input,
+            is_refused: false,
+            element: PhantomData,
+        };
         if is_overdue && pending.requests.leaves_in_doubt(ticket) {
             return Err(pending.wait().expect_err("a round in doubt has no result"));
         }

@@ -373,7 +373,7 @@ impl PendingHalo {
         let mut place = Some(self);
         let result = PendingHalo::wait_in(&mut place, Ok(&mut collect(fields)), None);
         if let Some(PendingHalo { halo, merge, pending }) = place
-            && let Err(doubt) = pending.wait_unheard(Some(Duration::ZERO), false)
+            && let Err(doubt) = pending.wait_unheard(Some(Duration::ZERO))
         {
             halo.note_error(doubt, merge);
         }

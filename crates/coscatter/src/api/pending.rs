@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::os::signals::with_signals;
 use crate::progress::requests::{InCallback, RequestQueue};
 use coscatter_base::{BadInput, Fault, Layout, Rank};
-use coscatter_core::node::{Answer, Ticket};
+use coscatter_core::node::{Foreseen, Ticket};
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::marker::PhantomData;
@@ -30,6 +30,8 @@ pub struct Pending<T> {
     pub(crate) deadline: Option<Duration>,
     /// `None` once it has been dropped.
     pub(crate) input: Option<Owner>,
+    /// Its caller has failed its input, so it needs no giving up in order to fail.
+    pub(crate) is_refused: bool,
     pub(crate) element: PhantomData<T>,
 }
 
@@ -49,32 +51,44 @@ impl<T: Element> Pending<T> {
     pub fn wait(self) -> Result<Scattered<T>> {
         // Whether the callback's own round is cancelled behind a failure would depend on how far it has come.
         InCallback::check()?;
-        self.end(|_| true)
+        self.end(true)
     }
 
     /// Like [`wait`](Self::wait), for a caller who will not see the error. A failure waits for its next call.
-    ///
-    /// If what the caller sees instead comes `from_callback`, it has been told that a callback has failed the round. It does not matter
-    /// whose: of several that fail, the log names any one.
     #[doc(hidden)] // For Python, which raises an interruption in its place.
-    pub fn wait_unheard(mut self, deadline: Option<Duration>, from_callback: bool) -> Result<Scattered<T>> {
+    pub fn wait_unheard(mut self, deadline: Option<Duration>) -> Result<Scattered<T>> {
         self.deadline = deadline.or(self.deadline);
-        self.end(|answer| {
-            matches!(answer, Answer::Failed(_, Fault::BadInput { what: BadInput::Refused { why }, .. })
-                if from_callback && why.starts_with(CALLBACK_FAILED))
-        })
+        self.end(false)
+    }
+
+    /// The same if what the caller sees instead comes from its callback, which tells it that a callback has failed the round.
+    /// It does not matter whose: of several that fail, the log names any one.
+    #[doc(hidden)]
+    pub fn wait_after_callback(mut self, deadline: Option<Duration>) {
+        self.deadline = deadline.or(self.deadline);
+        self.wait_foreseeing(|fault| {
+            matches!(fault, Fault::BadInput { what: BadInput::Refused { why }, .. } if why.starts_with(CALLBACK_FAILED))
+        });
+    }
+
+    /// See [`RequestQueue::take_foreseen`].
+    pub(crate) fn wait_foreseeing(self, foreseen: Foreseen) {
+        if self.is_refused {
+            self.requests.take_foreseen(self.ticket, self.deadline, foreseen);
+        } else {
+            drop(self.end(false));
+        }
     }
 
     /// Waits for the answer, and leaves the round in doubt unless the caller `is_told` of it.
-    pub(crate) fn end(mut self, is_told: impl FnOnce(&Answer) -> bool) -> Result<Scattered<T>> {
+    fn end(mut self, is_told: bool) -> Result<Scattered<T>> {
         let _call = crate::OneCall::enter();
         let answer = self.requests.take(self.ticket, self.deadline);
         // The input's `Drop` may panic, and the caller has then heard of no failure.
         if let Some(input) = self.take_input() {
             with_signals(|| drop(input));
         }
-        let answer =
-            answer.map(|answer| if is_told(&answer) { answer } else { self.requests.withhold(answer) })?;
+        let answer = answer.map(|answer| if is_told { answer } else { self.requests.withhold(answer) })?;
         Scattered::new(&self.requests, self.rank, &self.layout, answer)
     }
 

@@ -6,13 +6,13 @@
 use super::chunk::Chunk;
 use crate::api::input::{self, Index};
 use crate::api::options::Options;
+use crate::api::pending::Pending;
 use crate::api::scattered::Scattered;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
-use crate::progress::requests::{Accumulating, InCallback};
+use crate::progress::requests::Accumulating;
 use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
-use coscatter_core::node::Answer;
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::time::Duration;
@@ -106,7 +106,7 @@ impl<T: Element> Accumulation<T> {
     pub fn finish(mut self) -> Result<Scattered<T>> {
         self.enter()?;
         self.chunk.hand_over(true);
-        self.wait(|_| true)
+        self.wait()
     }
 
     /// Fails the round everywhere as bad input, in the place of [`finish`](Self::finish).
@@ -122,7 +122,9 @@ impl<T: Element> Accumulation<T> {
     pub fn refuse_unheard(&mut self, why: &str) {
         if self.enter().is_ok() {
             self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
-            drop(self.wait(|answer| matches!(answer, Answer::Failed(_, Fault::BadInput { .. }))));
+            let pending = self.chunk.pending(self.rank).into_iter();
+            pending.for_each(|it| it.wait_foreseeing(|fault| matches!(fault, Fault::BadInput { .. })));
+            self.state = Err(finished());
         }
     }
 
@@ -132,21 +134,22 @@ impl<T: Element> Accumulation<T> {
         self.state.as_ref().map(drop).map_err(Error::clone)
     }
 
-    fn wait(&mut self, is_told: fn(&Answer) -> bool) -> Result<Scattered<T>> {
-        let is_told = if self.chunk.is_interrupted { |_: &Answer| false } else { is_told };
-        let result = self.chunk.pending(self.rank).and_then(|pending| {
-            InCallback::check()?;
-            crate::with_default_floats(|| pending.end(is_told))
-        });
-        let finished = || Error::Usage("this accumulation is finished".into());
+    fn wait(&mut self) -> Result<Scattered<T>> {
+        let is_interrupted = self.chunk.is_interrupted;
+        let wait = |it: Pending<T>| if is_interrupted { it.wait_unheard(None) } else { it.wait() };
+        let result = self.chunk.pending(self.rank).and_then(|it| crate::with_default_floats(|| wait(it)));
         self.state = Err(result.as_ref().err().cloned().unwrap_or_else(finished));
         result
     }
 
     #[cold]
     fn failure(&mut self) -> Error {
-        self.wait(|_| true).expect_err("a round whose input has no end commits nothing")
+        self.wait().expect_err("a round whose input has no end commits nothing")
     }
+}
+
+fn finished() -> Error {
+    Error::Usage("this accumulation is finished".into())
 }
 
 impl<T: Element> Drop for Accumulation<T> {

@@ -49,6 +49,7 @@ pub struct Chunk<'a, I, T> {
     pub(super) began: Option<Instant>,
     callback: PhantomData<&'a ()>,
     pub(super) is_interrupted: bool,
+    is_refused: bool,
     /// From the first buffer on.
     round: Option<Begun<I, T>>,
     pub(super) has_stopped: bool,
@@ -192,6 +193,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             began: Some(Instant::now()),
             callback: PhantomData,
             is_interrupted: false,
+            is_refused: false,
             round: None,
             has_stopped: false,
         })
@@ -209,7 +211,16 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
         let (ticket, requests, layout) =
             (self.begin(false).0.clone()?, self.requests.clone(), self.call.1.clone());
         let deadline = if self.is_interrupted { Some(Duration::ZERO) } else { self.time_left() };
-        Ok(Pending { requests, ticket, rank, layout, deadline, input: None, element: PhantomData })
+        Ok(Pending {
+            requests,
+            ticket,
+            rank,
+            layout,
+            deadline,
+            input: None,
+            is_refused: self.is_refused,
+            element: PhantomData,
+        })
     }
 
     /// What is left of the deadline, if there is one.
@@ -348,6 +359,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     fn stop(&mut self, failure: Result<Next, BadInput>) {
         if !std::mem::replace(&mut self.has_stopped, true) && !self.requests.is_forked() {
             self.empty();
+            self.is_refused = failure.is_err();
             self.begin(false).1.fail(failure);
             self.requests.wake_engine();
         }

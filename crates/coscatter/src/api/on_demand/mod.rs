@@ -112,7 +112,7 @@ impl World {
         };
         let pending = self.feed((layout, op, options), items, contained);
         let Some(payload) = panic else { return pending?.wait() };
-        drop(pending.and_then(|pending| pending.wait_unheard(None, true)));
+        pending.into_iter().for_each(|pending| pending.wait_after_callback(None));
         resume_unwind(payload)
     }
 

@@ -3,7 +3,8 @@
 use super::{End, RequestQueue, State};
 use crate::error::{Error, Result};
 use coscatter_base::{Fault, Outcome, Rank, Round};
-use coscatter_core::node::{Answer, Request};
+use coscatter_core::node::{Answer, Foreseen, Request, Ticket};
+use std::time::Duration;
 
 /// Where a call stands among the calls of its rank: behind the last failure that had been heard when it was made.
 ///
@@ -35,7 +36,7 @@ impl RequestQueue {
             Answer::Failed(round, ref fault) | Answer::Cancelled(round, ref fault) => {
                 self.hear_of_failure(round, fault)
             }
-            Answer::InDoubt(round, _) => self.doubt(round),
+            Answer::InDoubt(round, _) => self.doubt(round, None),
             _ => {}
         }
         self.error_of(answer)
@@ -46,13 +47,27 @@ impl RequestQueue {
     /// Any thread may ask about any round, and that must not change which calls are cancelled. Only for
     /// a call that was left in doubt is this the way to hear of a failure.
     pub fn hand_over_outcome(&self, asked: Round, answer: Answer) -> Error {
-        match answer {
-            Answer::Failed(..) | Answer::Cancelled(..)
-                if self.enter().is_ok_and(|mut state| state.doubted.remove(&asked)) =>
-            {
-                self.hand_over(answer)
-            }
-            _ => self.error_of(answer),
+        let (Answer::Failed(round, fault) | Answer::Cancelled(round, fault)) = &answer else {
+            return self.error_of(answer);
+        };
+        match self.enter().ok().and_then(|mut state| state.doubted.remove(&asked)) {
+            Some(Some(is_foreseen)) if *round == asked && is_foreseen(fault) => self.error_of(answer),
+            Some(_) => self.hand_over(answer),
+            None => self.error_of(answer),
+        }
+    }
+
+    /// Waits for a round whose input its caller has failed, and whose own panic or exception stands for that `foreseen` fault.
+    ///
+    /// That failure is not given again, even if it comes after the deadline. Any other outcome is [withheld](Self::withhold).
+    pub fn take_foreseen(&self, ticket: Ticket, deadline: Option<Duration>, foreseen: Foreseen) {
+        self.tell(Request::Foresee(ticket, foreseen));
+        match self.take(ticket, deadline) {
+            // The node has gone on by itself, unless it had answered already.
+            Ok(Answer::Failed(round, fault)) if foreseen(&fault) => self.hear_of_failure(round, &fault),
+            Ok(Answer::InDoubt(round, _)) => self.doubt(round, Some(foreseen)),
+            Ok(other) => drop(self.hand_over(self.withhold(other))),
+            Err(_) => {}
         }
     }
 
@@ -71,15 +86,15 @@ impl RequestQueue {
         self.enter().is_ok_and(|it| it.last_call_in_doubt == Some(round))
     }
 
-    fn doubt(&self, round: Round) {
+    fn doubt(&self, round: Round, foreseen: Option<Foreseen>) {
         let Ok(mut state) = self.enter() else { return };
         state.last_call_in_doubt = state.last_call_in_doubt.max(Some(round));
         let State { doubted, cancelled, commit_state, .. } = &mut *state;
         cancelled.remove(&round);
-        doubted.retain(|&it| {
+        doubted.retain(|&it, _| {
             it > commit_state.decided() || matches!(commit_state.outcome(it), Some(Outcome::Failed(_)))
         });
-        doubted.insert(round);
+        doubted.insert(round, foreseen);
     }
 
     fn hear_of_failure(&self, round: Round, fault: &Fault) {
@@ -88,7 +103,7 @@ impl RequestQueue {
         {
             (state.heard, state.given_before_failure) = (Some((round, fault.clone())), state.tickets_given);
             let State { doubted, cancelled, .. } = &mut *state;
-            cancelled.append(doubted);
+            cancelled.extend(std::mem::take(doubted).into_keys());
             cancelled.retain(|&it| it > round);
         }
         self.tell(Request::Heard(round));

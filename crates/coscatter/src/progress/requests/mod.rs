@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::os::signals::{Blocked, Guard, Monitor};
 use crate::os::{logs, spare};
 use coscatter_base::{CheckpointRecord, CommitState, Fault, Roster, Round};
-use coscatter_core::node::{Answer, Event, Status, Ticket};
+use coscatter_core::node::{Answer, Event, Foreseen, Status, Ticket};
 use coscatter_os::shield_locks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -105,7 +105,7 @@ struct State {
     commit_state: Arc<CommitState>,
     /// The last failure that a collective call has been given, and the calls since that were in doubt and may fail.
     heard: Option<(Round, Fault)>,
-    doubted: BTreeSet<Round>,
+    doubted: BTreeMap<Round, Option<Foreseen>>,
     /// The numbers after that failure under which a call was in doubt, and is cancelled.
     cancelled: BTreeSet<Round>,
     /// The latest round that has been in doubt since the last collective call was made.
