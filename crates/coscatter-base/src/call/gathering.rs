@@ -28,6 +28,11 @@ pub trait Gathering: Send {
     /// The index that means cell 0: 1 for Fortran.
     fn first_index(&self) -> u64;
 
+    /// Whether a cell beyond the array leaves its part of the output as it is. Otherwise it is bad input.
+    fn skips_outside(&self) -> bool {
+        false
+    }
+
     /// This rank's block, from which it answers: a cell's components next to each other.
     fn block(&self) -> Values<'_>;
 

@@ -78,13 +78,21 @@ impl Batch {
         Onlookers { checksum, observer, outliers, sieve }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
+        let mut end = tiling.layout().count(writes.cells);
+        if sieve.as_ref().is_some_and(|sieve| sieve.skips_outside) {
+            end = end.min(first + batch_writes(components));
+            let onlookers = (checksum.as_deref_mut(), observer.as_mut().and_then(|it| it.sampler.as_mut()));
+            if self.read_skipping::<L>((writes, first..end), (tiling, window), onlookers)? {
+                return Ok(end - first);
+            }
+        }
         #[cfg(target_arch = "x86_64")]
         if let Some(window) = window.filter(|_| size_of::<L>() == 4 && observer.is_none() && sieve.is_none())
             && let Some(count) = self.read_window((writes, first), (tiling, window), checksum.as_deref_mut())
         {
             return self.count_outliers(outliers).map(|()| count);
         }
-        let count = self.locate::<L>((writes, first), tiling, checksum.as_deref_mut())?;
+        let count = self.locate::<L>((writes, first..end), tiling, checksum.as_deref_mut())?;
         let (cells, range) =
             (&cast_slice::<_, L>(&self.cells)[..count], first * components..(first + count) * components);
         let (values, positions) =
@@ -130,6 +138,39 @@ impl Batch {
         self.count_outliers(outliers).map(|()| count)
     }
 
+    /// [`read`](Self::read) for `some` indices of a gather, without those beyond the array. If there are none, it reads nothing.
+    fn read_skipping<L: Lane>(
+        &mut self,
+        (writes, some): (&Writes, Range<usize>),
+        (tiling, window): (&Tiling, Option<&Range<u64>>),
+        (checksum, sampler): (Option<&mut Checksum>, Option<&mut Sampler>),
+    ) -> Result<bool, BadInput> {
+        let (layout, components, mut kept) = (tiling.layout(), tiling.layout().components() as usize, 0);
+        let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..some.len()];
+        // Each cell is hashed in its own place, since that is where its values go.
+        let hashed = &mut [L::truncate(u64::MAX); BATCH][..some.len()];
+        try_runs_inside((writes, some.clone()), layout, |run| {
+            let (cells, words) = (&mut cells[kept..][..run.len()], &mut self.words[kept * components..]);
+            kept += run.len();
+            if run != some {
+                number(layout, (writes, run.start), cells, &mut words[..run.len()])?;
+                hashed[run.start - some.start..][..run.len()].copy_from_slice(cells);
+                let places = run.start * components..run.end * components;
+                words.iter_mut().zip(places).for_each(|(word, at)| *word = at as u64);
+            }
+            Ok(())
+        })?;
+        if kept == some.len() {
+            return Ok(false);
+        }
+        checksum.into_iter().for_each(|checksum| checksum.add(cast_slice(hashed), &[]));
+        sampler.into_iter().for_each(|sampler| sampler.add_all(&cells[..kept]));
+        tiling.locate(&cells[..kept], cast_slice_mut(&mut self.positions));
+        self.left = 0..kept * components;
+        window.into_iter().for_each(|window| self.retain::<L>(window));
+        Ok(true)
+    }
+
     #[inline(always)]
     fn count_outliers(&self, outliers: &mut Option<(Exponents, &mut usize)>) -> Result<(), BadInput> {
         if let Some((scanned, left)) = outliers {
@@ -172,12 +213,12 @@ impl Batch {
     #[inline(always)]
     fn locate<L: Lane>(
         &mut self,
-        (writes, first): (&Writes, usize),
+        (writes, Range { start: first, end }): (&Writes, Range<usize>),
         tiling: &Tiling,
         mut checksum: Option<&mut Checksum>,
     ) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
-        let mut count = layout.count(writes.cells) - first;
+        let mut count = end - first;
         #[cfg(target_arch = "x86_64")]
         if let Some(flat) = super::x86::Flat::of(writes, tiling).filter(|_| size_of::<L>() == 4) {
             let odd = checksum.as_ref().map_or(0, |it| it.rest_of_group());
@@ -189,8 +230,7 @@ impl Batch {
                 read => return Ok(read),
             }
         }
-        // A power of two leaves the vector loops no remainders.
-        count = count.min((BATCH >> components.ilog2()).max(1));
+        count = count.min(batch_writes(components));
         let cells = &mut cast_slice_mut::<_, L>(&mut self.cells)[..count];
         number(layout, (writes, first), cells, &mut self.words[..count])?;
         let values = part(writes.values, first * components..(first + count) * components).bytes();
@@ -210,6 +250,27 @@ impl Batch {
         (0..kept).for_each(|at| words[at] = words[self.places[at] as usize]);
         self.left.end = self.left.start + kept;
     }
+}
+
+/// The writes in a batch. A power of two leaves the vector loops no remainders.
+#[inline(always)]
+fn batch_writes(components: usize) -> usize {
+    (BATCH >> components.ilog2()).max(1)
+}
+
+/// Has `visit` take each run of some writes whose cells lie in the array, until it fails.
+pub(super) fn try_runs_inside(
+    (writes, some): (&Writes, Range<usize>),
+    layout: &Layout,
+    mut visit: impl FnMut(Range<usize>) -> Result<(), BadInput>,
+) -> Result<(), BadInput> {
+    let mut result = Ok(());
+    layout.for_runs_inside((writes.cells, writes.first_index), some, &mut |run| {
+        if result.is_ok() {
+            result = visit(run);
+        }
+    });
+    result
 }
 
 /// [`Layout::number`] into lanes. Flat indices of 32 bits stay so short, and any others go by way of `wide`.

@@ -15,6 +15,8 @@ pub(super) struct Sieve<'a> {
     pub block: &'a [u8],
     /// Only the first pass writes to it, before any answer has come.
     pub output: Option<&'a mut [u8]>,
+    /// Cells beyond the array are neither answered nor staged.
+    pub skips_outside: bool,
     pub components: usize,
     pub value_bytes: usize,
     /// The first position of a batch, and its offsets in the block. It is answered a batch late, when those have been fetched.

@@ -94,6 +94,7 @@ impl Stager {
         stats: &mut Stats,
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         self.pool.prefault();
+        let skips_outside = arrays.skips_outside();
         let (first_index, (cells, block, output)) = (arrays.first_index(), arrays.parts());
         super::radix::finish_writing();
         if self.pool.lent_extents() == 0 && !self.output.is_whole() {
@@ -117,6 +118,7 @@ impl Stager {
                     own,
                     block,
                     output,
+                    skips_outside,
                     components,
                     value_bytes: self.value_bytes,
                     ..Sieve::default()
@@ -152,7 +154,13 @@ impl Stager {
             let lacks_sample = taken.is_none() && !self.is_early && self.partitioner.passes().is_some();
             if lacks_sample {
                 taken = sampler(context, self.round, values);
-                input::sample((&writes, 0..values / components), tiling, taken.as_mut())?;
+                let mut sample = |run| input::sample((&writes, run), tiling, taken.as_mut());
+                match skips_outside {
+                    true => {
+                        input::try_runs_inside((&writes, 0..values / components), tiling.layout(), sample)?
+                    }
+                    false => sample(0..values / components)?,
+                }
             }
             self.source_report = Some(SourceReport {
                 sample: match &self.partitioner {

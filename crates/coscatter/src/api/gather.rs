@@ -63,19 +63,19 @@ impl World {
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
-        if options.skips_outside {
-            return self
-                .pattern_skipping(layout, cells, options.first_index)?
-                .gather_while(block, out, options, go_on);
-        }
         let _call = crate::OneCall::enter();
         let block = padded::inside((layout, self.rank()), &options.ghosts, block);
         let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
         self.expect_scatter(layout, out.len());
-        let answer = input::lend_to_gather((cells, options.first_index), block, out, |input| {
-            let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
-            self.engine.requests.call(call, options.deadline, go_on)
-        })?;
+        let answer = input::lend_to_gather(
+            (cells, options.first_index, options.skips_outside),
+            block,
+            out,
+            |input| {
+                let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
+                self.engine.requests.call(call, options.deadline, go_on)
+            },
+        )?;
         self.engine.requests.gathered(answer)
     }
 }

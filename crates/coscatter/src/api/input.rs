@@ -119,6 +119,7 @@ struct BorrowedToGather<I, T> {
     /// Its values are the block.
     read: Borrowed<I, T>,
     output: NonNull<[T]>,
+    skips_outside: bool,
 }
 
 // SAFETY: it stands for two shared slices and an exclusive one.
@@ -131,6 +132,10 @@ impl<I: Index, T: Element> Gathering for BorrowedToGather<I, T> {
 
     fn first_index(&self) -> u64 {
         self.read.first_index
+    }
+
+    fn skips_outside(&self) -> bool {
+        self.skips_outside
     }
 
     fn block(&self) -> Values<'_> {
@@ -146,14 +151,14 @@ impl<I: Index, T: Element> Gathering for BorrowedToGather<I, T> {
 
 /// Like [`lend`], for the arrays of a gather.
 pub(crate) fn lend_to_gather<I: Index, T: Element, R>(
-    (cells, first_index): (&[I], u64),
+    (cells, first_index, skips_outside): (&[I], u64, bool),
     block: &[T],
     output: &mut [T],
     borrower: impl FnOnce(Box<dyn Gathering>) -> R,
 ) -> R {
     // SAFETY: the slices outlive this call, and so `_lender`.
     let (_lender, read) = unsafe { borrow(cells, block, first_index) };
-    borrower(Box::new(BorrowedToGather { read, output: output.into() }))
+    borrower(Box::new(BorrowedToGather { read, output: output.into(), skips_outside }))
 }
 
 /// The arguments of `begin`, which stay on the caller's side while the engine reads their slices.

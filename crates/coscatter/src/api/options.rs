@@ -93,7 +93,7 @@ impl<T: Element> Options<T> {
 
     /// Whether an index beyond the array, such as -1, is left out with its values. By default it is bad input. Ranks may differ.
     ///
-    /// A gather leaves that part of its output as it is, and takes the memory of a [`Pattern`](crate::Pattern) meanwhile.
+    /// A gather leaves that part of its output as it is.
     /// A pattern's rounds ignore this: see [`World::pattern_skipping`](crate::World::pattern_skipping).
     ///
     /// ```

@@ -211,7 +211,7 @@ impl Pattern {
         let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
-        let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {
+        let answer = input::lend_to_gather::<u32, T, _>((&[], 0, false), block, out, |input| {
             self.requests.call(Call::PatternedGather { spec, pattern, input }, options.deadline, go_on)
         })?;
         self.requests.gathered(answer)

@@ -212,3 +212,27 @@ fn a_gather_that_committed_is_no_failure_after_the_whole_job_has_crashed() {
     }
     job.check_kept(round, 1);
 }
+
+#[test]
+fn a_gather_that_skips_leaves_those_outputs_alone_in_any_number_of_passes() {
+    let adjust = |config: &mut coscatter::Config| config.budget_bytes = 16 << 20;
+    crate::harness::threads::job_with(&[1, 1, 1], adjust, |world| {
+        for (cells, components, count) in
+            [(0, 1, 300), (50, 1024, 40), (900, 3, 5000), (600_000, 1, 3_000_000)]
+        {
+            let layout = Layout::blocks(cells, 3).with_components(components as u32);
+            let own = layout.block(world.rank());
+            let block = Vec::from_iter(own.start * components..own.end * components);
+            // Stretches with no index beyond the array take turns with others that have many.
+            let index =
+                |at: u64| crate::harness::reference::noise(at) % (cells + (1 + at / 1000) % 3 * cells).max(1);
+            let (asked, mut out) =
+                (Vec::from_iter((0..count).map(index)), vec![u64::MAX; (count * components) as usize]);
+            world.gather_into(&layout, &block, &asked, &mut out, Options::new().skip_outside(true)).unwrap();
+            let due = |&cell: &u64| {
+                (0..components).map(move |nth| if cell < cells { cell * components + nth } else { u64::MAX })
+            };
+            assert!(out.into_iter().eq(asked.iter().flat_map(due)), "{cells} cells");
+        }
+    });
+}

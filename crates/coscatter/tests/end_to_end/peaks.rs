@@ -31,6 +31,11 @@ fn a_gather_of_many_times_the_budget_stays_within_the_bound_by_resident_size() {
 }
 
 #[test]
+fn a_gather_that_skips_stays_within_the_bound() {
+    keeps_to_the_bound(Call::SkippingGather);
+}
+
+#[test]
 fn a_patterns_gather_takes_no_more_than_the_bound_beyond_the_patterns_size() {
     keeps_to_the_bound(Call::PatternGather);
 }

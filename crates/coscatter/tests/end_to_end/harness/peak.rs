@@ -17,6 +17,7 @@ pub struct Flood {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Call {
     Gather,
+    SkippingGather,
     PatternGather,
     PatternScatter,
 }
@@ -113,7 +114,8 @@ impl Flood {
         let block = Vec::from_iter(layout.block(world.rank()).map(|cell| cell as f64));
         let mut values = black_box(vec![1.0; self.indices]);
         let before = status_bytes("VmRSS");
-        let is_plain = matches!(self.call, Call::Gather);
+        let is_plain = matches!(self.call, Call::Gather | Call::SkippingGather);
+        let options = Options::new().skip_outside(matches!(self.call, Call::SkippingGather));
         let pattern = (!is_plain).then(|| world.pattern(layout, &cells)).transpose()?;
         // The peak includes the making of the pattern, since not every kernel lets the mark be reset.
         let mut sum = 0;
@@ -125,7 +127,7 @@ impl Flood {
             values.fill(-1.0);
             match &pattern {
                 Some(pattern) => pattern.gather_into(&block, &mut values, Options::new())?,
-                None => world.gather_into(layout, &block, &cells, &mut values, Options::new())?,
+                None => world.gather_into(layout, &block, &cells, &mut values, options)?,
             };
             sum +=
                 values.iter().zip(&cells).filter(|&(&value, &cell)| value == f64::from(cell)).count() as u64;
