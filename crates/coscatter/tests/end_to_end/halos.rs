@@ -140,3 +140,15 @@ fn an_empty_box_has_no_ghosts_and_a_flat_field_of_such_boxes_no_items() {
         assert_eq!(field, [1, 2, 12, 1][..field.len()]);
     });
 }
+
+#[test]
+#[should_panic(expected = "Mismatch")]
+fn known_issue_as_many_flat_fields_as_empty_boxes_count_as_whole_fields() {
+    let results = job(&[1, 1], |world| {
+        let boxes = [[[0..1, 0..1], [1..2, 0..1]], [[0..0, 0..0], [0..0, 0..0]]];
+        let grid = Layout::from_boxes([2, 1], boxes, Order::C, false).unwrap();
+        let mut fields = vec![vec![1; [6, 0][world.rank()]]; 2];
+        world.halo(&grid, [1, 0], [true; 2]).unwrap().fill(&mut fields)
+    });
+    results.into_iter().for_each(|result| drop(result.unwrap()));
+}
