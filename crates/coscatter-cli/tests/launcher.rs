@@ -40,6 +40,9 @@ fn each_rank_learns_its_place_and_neighbours_share_a_pretend_host() {
 #[test]
 fn a_launch_inside_a_rank_does_not_take_the_default_store_that_the_outer_one_resumes() {
     let store = tempfile::tempdir().unwrap();
+    // Without anything that is worth keeping, it would refuse to resume.
+    std::fs::create_dir(store.path().join("rank-0")).unwrap();
+    std::fs::write(store.path().join("rank-0/orphaned-1"), "?").unwrap();
     let mut command = run(&format!("-n 1 --no-labels --store {}", store.path().display()));
     command.env(coscatter::observe::TEMPORARY_STORE, store.path());
     command.args([COSCATTER, "run", "-n", "1", "--no-labels", "--", "printenv", "COSCATTER_STORE"]);

@@ -495,13 +495,15 @@ fn a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_p
 fn a_close_in_an_earlier_launch_with_the_same_key_does_not_keep_a_restarted_rank_out() {
     let folder = tempdir().unwrap();
     let launch = |options: &str, script: &str| {
-        let mut command = run(&format!("-n 1 {options} --store {}", folder.path().display()));
+        let mut command = run(&format!("-n 1 {options}"));
+        command.env("COSCATTER_STORE", folder.path());
         let script = format!("rank() {{ END=$1 \"$0\" --exact rank --ignored --nocapture; }}; {script}");
         command.args(["sh", "-c", &script]).arg(this_program());
         Job::start(command.env(TEMPORARY_STORE, folder.path()).env("COSCATTER_KEY", "k")).wait()
     };
     assert_eq!(counts(&launch("", "rank close; rank crash").stdout), ["1", "1"]);
-    let resumed = launch("--max-restarts 1", "rank crash; kill -9 $$");
+    let resumed =
+        launch(&format!("--max-restarts 1 --store {}", folder.path().display()), "rank crash; kill -9 $$");
     assert_eq!(counts(&resumed.stdout), ["2", "3"], "{resumed:?}");
 }
 
@@ -748,4 +750,14 @@ fn the_default_store_of_an_inner_launch_that_is_killed_is_removed_or_its_command
             ));
         }
     }
+}
+
+#[test]
+fn the_printed_command_begins_no_job_once_its_folder_has_been_cleared() {
+    let temporary = tempdir().unwrap();
+    let crashed = start(&this_program(), "", temporary.path(), "crash").wait();
+    temporary.path().read_dir().unwrap().for_each(|it| std::fs::remove_dir_all(it.unwrap().path()).unwrap());
+    let ended = run_again(&crashed.stderr);
+    assert!(ended.code != Some(0) && ended.stderr.contains("no job to resume"), "{ended:?}");
+    assert!(is_empty(temporary.path()));
 }

@@ -50,6 +50,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     // The printed command gives the default store as an option, and it is this launch's own all the same.
     let is_resumed =
         args.store.as_ref().is_some_and(|it| env::var_os(TEMPORARY_STORE).is_some_and(|own| own == *it));
+    args.store.iter().filter(|_| is_resumed).try_for_each(|it| super::store::demand_results(it))?;
     note_own_settings(&mut supervisor, store.is_some() || is_resumed);
     let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
     let root =

@@ -1,6 +1,6 @@
 //! The default store: a temporary folder, which outlives the launcher only if a job could resume from it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use coscatter::observe::TEMPORARY_STORE;
 use std::env;
 use std::ffi::{OsStr, OsString};
@@ -56,6 +56,17 @@ impl Drop for TemporaryStore {
             let _ = fs::remove_dir_all(&self.0);
         }
     }
+}
+
+/// The printed command resumes a job, and must not begin one in its place.
+pub fn demand_results(folder: &Path) -> Result<()> {
+    ensure!(
+        coscatter::observe::holds_unclosed_job(folder),
+        "there is no job to resume in {}: it has closed, or the folder was cleared, or is on another machine. To start \
+         these ranks on empty stores, run the command without --store and {TEMPORARY_STORE}",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// The names of the settings in our environment, but for those that the launcher gives each rank.
