@@ -71,6 +71,13 @@ pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location
 }
 
+/// Whether a job with commits may count on the store that has this state, if only as a voter's.
+///
+/// A new job's first promise is of epoch 1. A store with a later one, and no epoch yet, is being added to a job.
+pub fn may_be_needed(saved: &[u8]) -> bool {
+    decode_state(saved).is_ok_and(|(it, _)| it.has_any_commit() || (it.epoch.is_none() && it.promised > 1))
+}
+
 /// A saved state, or a block's label, which has no members.
 pub(crate) fn decode_state(bytes: &[u8]) -> Result<(Memory, SavedMembers), Malformed> {
     let (memory, rest) = decode_prefix(bytes)?;

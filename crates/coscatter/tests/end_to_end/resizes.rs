@@ -90,6 +90,15 @@ fn a_job_shrinks_and_grows_on_shuffled_machines_with_its_checkpoint_and_its_roun
 }
 
 #[test]
+fn a_launcher_keeps_the_stores_of_a_grown_job_that_vote_and_hold_no_block_yet() {
+    let machines = machines_after("aa");
+    machines.run("abcde", true, |_| {});
+    for machine in ["a", "b", "c", "d", "e"] {
+        assert!(coscatter::observe::holds_unclosed_job(&machines.0.path().join(machine)), "{machine}");
+    }
+}
+
+#[test]
 fn once_a_resized_job_has_joined_it_can_lose_any_machine() {
     for (lost, rest) in [("a", "bce"), ("b", "cae"), ("c", "eab"), ("e", "abc")] {
         let machines = machines_after("aabbccdd");

@@ -27,8 +27,7 @@ impl Branch {
 
     /// Whether anybody could miss it. A recovery that never finished leaves a history that nobody would.
     fn matters(&self) -> bool {
-        self.witness.is_some_and(|yes| yes > Round(0))
-            || self.memory.heard.last_commit().max(self.memory.tail.commit_state.last_commit()) > Round(0)
+        self.witness.is_some_and(|yes| yes > Round(0)) || self.memory.has_any_commit()
     }
 }
 

@@ -96,6 +96,11 @@ impl Memory {
         self.given.or(CommitId::last_in(&self.heard, self.epoch.as_ref()?.history).filter(|_| has_begun))
     }
 
+    /// Whether it has heard of any commit, or has logged one.
+    pub fn has_any_commit(&self) -> bool {
+        self.heard.last_commit().max(self.tail.commit_state.last_commit()) > Round(0)
+    }
+
     /// Whether `commit` is among those that it knows to be decided.
     pub fn has(&self, commit: CommitId) -> bool {
         let Some(epoch) = &self.epoch else { return false };

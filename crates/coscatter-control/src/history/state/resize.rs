@@ -7,8 +7,8 @@
 //!
 //! Invariant: of two starts that hold no store in common, at most one goes on. journal/resize-model.md has the rules that fail.
 
-use super::{Ancestor, Epoch, EpochConfig, Fence, Quorum, RecoveryState};
-use coscatter_base::{EpochId, JobConfig, MemberInfo, Rank, Round, Stop};
+use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Quorum, RecoveryState};
+use coscatter_base::{EpochId, JobConfig, MemberInfo, Rank, Stop};
 
 impl Epoch {
     fn quorum(&self) -> Quorum {
@@ -54,9 +54,7 @@ impl RecoveryState {
     pub fn committed_history(&self) -> Option<EpochId> {
         let history = self.last_epoch()?.history;
         let mut memories = self.epochs().filter(|(it, _)| it.history == history).map(|(_, it)| &it.memory);
-        let has_commit =
-            memories.any(|it| it.heard.last_commit().max(it.tail.commit_state.last_commit()) > Round(0));
-        has_commit.then_some(history)
+        memories.any(Memory::has_any_commit).then_some(history)
     }
 
     /// Whether the last epoch began with as many ranks as have these member infos, all have stored it, and its voters are in their places.
