@@ -24,5 +24,6 @@ def test_python_and_the_export_of_its_last_round(tmp_path):
 
 
 def test_a_resized_job_finds_its_array_in_other_boxes(tmp_path):
-    program, options = [sys.executable, PROGRAMS / "dealt_boxes.py"], ["--resize", "--store", tmp_path]
-    assert [launch(ranks, *program, options=options).count("found") for ranks in [3, 2]] == [0, 2]
+    program, options = [sys.executable, PROGRAMS / "dealt_boxes.py"], ["--store", tmp_path]
+    assert launch(3, *program, options=options).count("found") == 0
+    assert launch(2, *program, options=["--resize", *options]).count("found") == 2

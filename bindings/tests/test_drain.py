@@ -190,14 +190,14 @@ def test_a_spare_takes_over_the_host_of_rank_0_though_the_holders_of_its_blocks_
     assert cluster.finish("m0") <= 4 and cluster.taken() == {"m6": [0, 1]}
 
 
-def test_survivors_that_may_resize_refuse_most_voters_on_empty_stores_and_those_voters_go_on_alone(cluster):
-    cluster.start("--resize", hosts=5, every=4)
+def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those_go_on_alone(cluster):
+    cluster.start(hosts=5, every=4)
     for name in (away := ["m0", "m2", "m4"]):
         cluster.commands[name].terminate()
         cluster.code(name)
     cluster.go_on()
     for host in (0, 2, 4):
-        cluster.add(f"--node={host}")
+        cluster.add(f"--node={host}", "--resize")
     for name in (refused := ["m1", "m3", "m5", "m6", "m7"]):
         assert cluster.code(name) == 1 and "2 of the job's 5 voters" in cluster.said(name)
     cluster.hosts = 3

@@ -16,7 +16,7 @@ from tools import HANG_SECONDS, PROGRAMS, build, digests, launch, need, run
 def test_a_program_finds_its_checkpoint_and_its_field_on_any_number_of_ranks(tmp_path, compiler, source):
     program = [build(compiler, PROGRAMS / source)] if compiler else [sys.executable, PROGRAMS / source]
     for step, ranks in enumerate([4, 2, 7, 1]):
-        output = launch(ranks, *program, options=["--resize", "--store", tmp_path])
+        output = launch(ranks, *program, options=[*["--resize"] * (step > 0), "--store", tmp_path])
         assert output.count(f"after step {step}\n") == ranks
 
 
@@ -34,7 +34,8 @@ def test_tidewater_goes_from_64_ranks_to_56_to_40_to_72_on_shuffled_hosts_and_lo
         dice.shuffle(hosts)
         script = f"""hosts=({" ".join(hosts)})
             export COSCATTER_HOST=${{hosts[OMPI_COMM_WORLD_RANK / 8]}} LD_PRELOAD={preload}
-            export COSCATTER_STORE={tmp_path}/$COSCATTER_HOST COSCATTER_RESIZE=yes COSCATTER_BUDGET=24MiB
+            export COSCATTER_STORE={tmp_path}/$COSCATTER_HOST COSCATTER_BUDGET=24MiB
+            export COSCATTER_RESIZE={"yes" if reached else "no"}
             COSCATTER_TIMEOUT=60s COSCATTER_DEADLINE={HANG_SECONDS}s exec "$@" """
         mpirun = ["mpirun.openmpi", "--mca", "odls_base_sigkill_timeout", "0", "-n", str(8 * len(hosts))]
         return [*mpirun, "bash", "-c", script, "-", *map(os.fspath, storm)]

@@ -32,7 +32,8 @@ class Launch:
 
     def __init__(self, name: str, machines: list[Machine], spares: list[Machine]) -> None:
         self.path = Path(f"{name}.log")
-        self.options = ["-n", str(RANKS), "--nodes", str(len(machines)), "--resize", "--no-labels"]
+        self.options = ["-n", str(RANKS), "--nodes", str(len(machines)), "--no-labels"]
+        self.options += ["--resize"] if name != "first" else []
         self.options += ["--seeds", ",".join(f"{it.address}:7000" for it in machines)]
         self.launchers = {it: self.start(it, f"--node={node}") for node, it in enumerate(machines)}
         self.launchers |= {it: self.start(it, "--spare") for it in spares}

@@ -7,6 +7,7 @@ mod disk;
 mod fault;
 mod ids;
 mod layout;
+mod lost_stores;
 pub mod networks;
 mod settings;
 mod stats;
@@ -26,6 +27,7 @@ pub use disk::{
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{Cuboid, GridError, Layout, LayoutError, Order, Subarray};
+pub use lost_stores::LostStores;
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};
 pub use stats::straggler::{Busy, Finish, Limit, Straggler};

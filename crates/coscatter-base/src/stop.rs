@@ -2,6 +2,7 @@
 
 use super::fault::name_ranks;
 use super::ids::{Rank, Round};
+use super::lost_stores::LostStores;
 use serde::{Deserialize, Serialize};
 
 /// Why a rank cannot go on.
@@ -86,7 +87,8 @@ pub enum Stop {
     #[error(
         "this start has the stores of {found} of the job's {voters} voters, and needs more than half, since the rest of the \
          job may go on elsewhere. No result has been changed. Start it on more of the machines that it ran on, and end \
-         its older processes. If the other stores are lost for good, see docs/recovery.md"
+         its older processes. If the other stores are lost for good, start it with its old ranks in their old places, and \
+         without COSCATTER_RESIZE"
     )]
     NoMajority { found: u32, voters: u32 },
     /// A job that resizes has found no copy of some blocks of a kept round, or of the last checkpoint.
@@ -97,4 +99,23 @@ pub enum Stop {
         name_ranks(.owners)
     )]
     BlocksMissing { round: Round, owners: Vec<Rank> },
+    /// The job needs `stores` that this start lacks, and that nobody has declared lost. They have the only copies of
+    /// blocks of the round `blocks_of`, or else so many votes that the job may go on with them elsewhere.
+    #[error(
+        "the stores that the job last had for {ranks} are missing or old, and {need}. No result has been changed. Start \
+         those ranks where they last ran, which may be on a spare. If those stores are lost for good, and no part of the \
+         job runs elsewhere, start again with COSCATTER_LOST={stores}. Blocks that only they had are then lost",
+        ranks = name_ranks(&.stores.ranks),
+        need = .blocks_of.map_or(
+            "the job may go on with them elsewhere".to_owned(),
+            |round| format!("no other store has some blocks of round {round}")
+        )
+    )]
+    StoresMissing { stores: LostStores, blocks_of: Option<Round> },
+    /// A job that was to resume on other ranks has found none of its stores.
+    #[error(
+        "COSCATTER_RESIZE (or --resize) resumes a job, but no machine of this start has a store of it. Check \
+         COSCATTER_STORE (or --store). To begin a new job, start without that setting"
+    )]
+    NothingToResume,
 }

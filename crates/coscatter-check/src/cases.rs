@@ -312,28 +312,34 @@ fn flawed() -> Vec<Case> {
     cases
 }
 
-/// With a strict majority of the last voters' stores, all of them written, and joint majorities meanwhile, rival resizes never both go on and lose no commit.
+/// With a quorum of the last voters' stores, all of them written, and joint quorums meanwhile, rival starts never both go on and lose no commit.
 fn resized() -> Vec<Case> {
-    use resize::Flaw::{FalseLoss, HalfSuffices, NoJointMajority, UnwrittenAnnex, WitnessSuffices};
+    use resize::Flaw::{
+        FalseLoss, HalfSuffices, NoJointMajority, UnseenSuccessor, UnwrittenAnnex, WitnessSuffices,
+    };
     let run = |ranks, stores, sizes, starts, votes| resize::Bounds {
         ranks,
         stores,
         sizes,
         starts,
         votes,
+        hands_over: false,
         flaw: None,
     };
+    let cut_off = |bounds| resize::Bounds { flaw: Some(FalseLoss { is_declared: false }), ..bounds };
+    let handed_over = resize::Bounds { hands_over: true, ..run(3, 4, &[2], 3, 2) };
     let case = |size, bounds, expect| Case { claim: "resized", size, model: Model::Resize(bounds), expect };
     let (shrinks, grows): (&[Path], &[Path]) =
         (&[Path::Shrunk, Path::HalfSaved], &[Path::Grown, Path::HalfSaved]);
     let sound = [
         (Size::Small, run(3, 3, &[1, 2, 3], 2, 2), shrinks),
         (Size::Small, run(2, 4, &[1, 2, 3], 2, 2), grows),
-        (
-            Size::Small,
-            resize::Bounds { flaw: Some(FalseLoss { has_survivors: false }), ..run(3, 5, &[2, 3], 2, 2) },
-            &[Path::Shrunk],
-        ),
+        (Size::Small, run(2, 3, &[2], 2, 2), &[Path::Declared]),
+        (Size::Small, cut_off(run(3, 5, &[2, 3], 2, 2)), &[Path::Shrunk]),
+        (Size::Small, cut_off(run(2, 4, &[1, 2], 2, 2)), &[Path::Shrunk]),
+        (Size::Small, cut_off(handed_over), &[Path::Shrunk]),
+        (Size::Large, handed_over, shrinks),
+        (Size::Large, run(2, 4, &[2], 3, 2), &[Path::Declared, Path::HalfSaved]),
         (Size::Large, run(4, 4, &[2], 2, 3), shrinks),
         (Size::Large, run(3, 3, &[1], 3, 2), shrinks),
         (Size::Large, run(2, 3, &[1, 2, 3], 3, 2), grows),
@@ -344,8 +350,10 @@ fn resized() -> Vec<Case> {
         (WitnessSuffices, run(3, 3, &[1], 2, 2)),
         (UnwrittenAnnex, run(3, 3, &[1], 2, 2)),
         (NoJointMajority, run(1, 2, &[1], 3, 2)),
-        // The limit that no rule can lift: journal/two-halves.md.
-        (FalseLoss { has_survivors: true }, run(3, 5, &[2, 3], 2, 2)),
+        (UnseenSuccessor, handed_over),
+        // So it was when an empty store counted as a declaration: journal/two-halves.md.
+        (FalseLoss { is_declared: true }, run(3, 5, &[2, 3], 2, 2)),
+        (FalseLoss { is_declared: true }, run(2, 4, &[2], 2, 2)),
     ];
     let flawed = flawed.map(|(flaw, bounds)| {
         case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))

@@ -32,6 +32,8 @@ pub enum Path {
     Grown,
     /// An epoch commits after a start that ended between its saves.
     HalfSaved,
+    /// An epoch commits without stores that were declared lost.
+    Declared,
 }
 
 pub(crate) fn paths(before: &State, step: Step, after: &State, reached: &mut impl FnMut(Path)) {

@@ -30,6 +30,10 @@ fn id(epoch: u8) -> EpochId {
     EpochId((!epoch).into())
 }
 
+fn store_id(rank: usize, nth: u8) -> u64 {
+    (rank as u64) << 8 | u64::from(nth)
+}
+
 fn place(id: EpochId) -> u8 {
     !(id.0 as u8)
 }
@@ -79,7 +83,8 @@ fn pack(commit_state: &CommitState) -> Digits {
 }
 
 fn epoch(state: &State, bounds: &Bounds, at: u8) -> Epoch {
-    let voter = |rank: usize| (Rank(rank as u32), state.members[rank].stores[usize::from(at)].into());
+    let voter =
+        |rank: usize| (Rank(rank as u32), store_id(rank, state.members[rank].stores[usize::from(at)]));
     let (epoch, voters) = (&state.epochs[usize::from(at)], (0..bounds.voters).map(voter).collect());
     let (mut first, mut recorded) = (Digits::default(), None);
     let ancestor = |child: &state::Epoch| {
@@ -254,7 +259,20 @@ pub(crate) fn handover(state: &State, bounds: &Bounds, has_entry: bool) -> Optio
     recovery_state.handover(next, named).map(|handover| (handover.to.number as u8, place(handover.from)))
 }
 
+/// What `adopt` gives if an operator declares lost whichever stores it asks for.
+fn declared(
+    all: &RecoveryState,
+    adopt: impl Fn(&RecoveryState) -> Result<EpochConfig, Stop>,
+) -> Result<EpochConfig, Stop> {
+    match adopt(all) {
+        Err(Stop::StoresMissing { stores, .. }) => adopt(&all.clone().declaring(Some(stores))),
+        adopted => adopted,
+    }
+}
+
 /// The epoch after the last epoch config, which has been drafted, or how the job stops.
+///
+/// Only one start is under way at a time here, so every loss is declared, which allows more. `resize` has rival starts.
 pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<state::Epoch, Stage> {
     let durability = if bounds.bare { Durability::Bare } else { Durability::Stored };
     let job_config = JobConfig {
@@ -264,16 +282,18 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
         keep: KEEP,
         policy: Policy::Direct,
     };
-    let member_info = |rank: usize| member_info(rank, state.members[rank].disk.store.into(), job_config);
+    let member_info =
+        |rank: usize| member_info(rank, store_id(rank, state.members[rank].disk.store), job_config);
     let member_infos: Vec<MemberInfo> = (0..bounds.ranks).map(member_info).collect();
     let next = epoch(state, bounds, state.epoch_configs);
     let recovery_state = recovery_state(state, bounds, first);
-    let EpochConfig { epoch, commit_state, .. } =
-        match recovery_state.adopt(&job_config, &member_infos, next, bounds.has(Flaw::Trusting)) {
-            Ok(epoch_config) => epoch_config,
-            Err(Stop::Disputed { .. }) => return Err(Stage::Disputed),
-            Err(_) => return Err(Stage::Stopped),
-        };
+    let EpochConfig { epoch, commit_state, .. } = match declared(&recovery_state, |all| {
+        all.adopt(&job_config, &member_infos, next.clone(), bounds.has(Flaw::Trusting))
+    }) {
+        Ok(epoch_config) => epoch_config,
+        Err(Stop::Disputed { .. }) => return Err(Stage::Disputed),
+        Err(_) => return Err(Stage::Stopped),
+    };
     let (parent, chosen) =
         (epoch.ancestors.first().map(|it| it.id), recovery_state.last_epoch().map(|it| it.id));
     let term = |nth: usize| epoch.ancestors.get(nth).map(|it| u8::try_from(it.term).unwrap_or(EVERY_TERM));

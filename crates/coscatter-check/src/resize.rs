@@ -1,17 +1,19 @@
-//! A model of resuming on another number of ranks, where stores are apart from ranks. The rule is the
+//! A model of rival starts on any number of ranks, where stores are apart from ranks. The rule is the
 //! library's own. A planted flaw only changes what that is told.
 //!
 //! A start takes any stores for its ranks, and *annexes* any others. Their locks fence whoever had them. It saves its
 //! promise in each, then its epoch in each, one at a time, and only then serves. A start that takes no further step
 //! has crashed, or is cut off. A commit needs the yes of all of an epoch's ranks, and then the logs of most.
 //!
-//! Assumed: a start that neither may resize nor annexes, and lacks a voter's store, is right that this store is lost. All ranks are voters.
+//! A running epoch may also hand over to one with other stores. That begins once most of its logs name it, one store at a time.
+//!
+//! Assumed: stores that an operator declares lost are. Nothing is assumed of any other that a start lacks. All ranks are voters.
 
 use crate::finding::Finding;
 use crate::path::Path;
 use crate::real;
 use crate::search::Report;
-use coscatter_base::{CommitState, Durability, EpochId, JobConfig, Outcome, Policy, Rank, Round};
+use coscatter_base::{CommitState, Durability, EpochId, JobConfig, Outcome, Policy, Rank, Round, Stop};
 use coscatter_control::history::state::{self as history, EpochConfig, Memory, Quorum, RecoveryState, Tail};
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
@@ -24,7 +26,7 @@ type Stores = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Flaw {
-    /// Half of the last voters' stores will do for a resize, as they do for a restart.
+    /// Any half of the last voters' stores will do for a resize, as if the other were declared lost.
     HalfSuffices,
     /// So will one surviving rank that knows of no open vote.
     WitnessSuffices,
@@ -32,9 +34,10 @@ pub(crate) enum Flaw {
     UnwrittenAnnex,
     /// An epoch that some stores have saved, and that may never have begun, needs only its own voters.
     NoJointMajority,
-    /// The user's: the stores that a plain start lacks are only cut off, so no two starts share a store.
-    /// It may have old processes, or only new ones.
-    FalseLoss { has_survivors: bool },
+    /// A log that has handed over is adopted without a quorum of its successor's voters. Starts are as in an undeclared `FalseLoss`.
+    UnseenSuccessor,
+    /// The user's: the stores that a start lacks are only cut off, so no two starts share a store. They may be declared lost.
+    FalseLoss { is_declared: bool },
 }
 
 #[derive(Clone, Copy)]
@@ -46,19 +49,28 @@ pub(crate) struct Bounds {
     pub sizes: &'static [u32],
     pub starts: usize,
     pub votes: u8,
+    /// Whether the first of the starts is a handover.
+    pub hands_over: bool,
     pub flaw: Option<Flaw>,
 }
 
 impl Bounds {
     fn has_false_loss(&self) -> bool {
-        matches!(self.flaw, Some(Flaw::FalseLoss { .. }))
+        matches!(self.flaw, Some(Flaw::FalseLoss { .. } | Flaw::UnseenSuccessor))
+    }
+
+    fn may_declare(&self) -> bool {
+        !self.has_false_loss() || self.flaw == Some(Flaw::FalseLoss { is_declared: true })
     }
 }
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Bounds { ranks, stores, sizes, starts, votes, flaw } = self;
+        let Bounds { ranks, stores, sizes, starts, votes, hands_over, flaw } = self;
         write!(f, "{ranks} ranks to {sizes:?} on {stores} stores, {starts} starts, {votes} rounds")?;
+        if *hands_over {
+            write!(f, ", after a handover")?;
+        }
         flaw.map_or(Ok(()), |flaw| write!(f, ", {flaw:?}"))
     }
 }
@@ -109,8 +121,11 @@ struct Epoch {
     number: u8,
     ranks: Stores,
     parent: Option<u8>,
-    /// The places of the epochs whose majorities count too, until this one has been saved everywhere: joint consensus.
-    joint: u8,
+    /// By place: the stores of the epochs whose quorums count too, until this one has been saved everywhere.
+    joint: [Stores; MOST_EPOCHS],
+    /// If its parent hands over to it: the stores whose logs name it.
+    named_by: Option<Stores>,
+    is_declared: bool,
     unpromised: Stores,
     uninstalled: Stores,
     first: Log,
@@ -121,14 +136,16 @@ struct Epoch {
 
 impl Epoch {
     /// A real store can only learn later that all have saved it, so this allows more.
-    fn still_joint(&self) -> u8 {
-        if self.uninstalled == 0 { 0 } else { self.joint }
+    fn still_joint(&self) -> [Stores; MOST_EPOCHS] {
+        if self.uninstalled == 0 { [0; MOST_EPOCHS] } else { self.joint }
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Start { ranks: Stores, annexed: Stores, may_resize: bool },
+    HandOver { ranks: Stores },
+    Name { store: u8 },
     Save { epoch: u8, store: u8 },
     Vote { epoch: u8 },
     Append { epoch: u8, store: u8 },
@@ -172,11 +189,12 @@ impl Job {
     /// The epoch at `place`, as the library has it.
     fn real_epoch(&self, bounds: &Bounds, place: u8) -> history::Epoch {
         let (it, id) = (&self.epochs[usize::from(place)], epoch_id(place));
-        let quorum = |place: u8| {
-            let Epoch { number, ranks, .. } = self.epochs[usize::from(place)];
-            Quorum { number: number.into(), stores: members(ranks).map(store_id).collect() }
+        let quorum = |(stores, earlier): (Stores, &Epoch)| Quorum {
+            number: earlier.number.into(),
+            stores: members(stores).map(store_id).collect(),
         };
-        let joint = members(it.still_joint()).filter(|_| bounds.flaw != Some(Flaw::NoJointMajority));
+        let joint = it.still_joint().into_iter().zip(&self.epochs);
+        let joint = joint.filter(|(stores, _)| *stores != 0 && bounds.flaw != Some(Flaw::NoJointMajority));
         let epoch = history::Epoch {
             history: id,
             number: it.number.into(),
@@ -206,7 +224,7 @@ impl Job {
             && its.logged.is_none();
         let heard = if is_witness { its.decided } else { its.first }.commit_state();
         let last_yes = is_witness.then(|| heard.decided());
-        let memory = Memory {
+        let mut memory = Memory {
             promised: promised.into(),
             epoch: place.map(|it| self.real_epoch(bounds, it)),
             tail: Tail {
@@ -216,33 +234,39 @@ impl Job {
             heard,
             given: None,
         };
-        RecoveryState::of(rank, memory, last_yes, !is_witness, &[])
+        let Epoch { named_by, ranks, unpromised, .. } = self.epochs[1];
+        if place == Some(0) && named_by.is_some_and(|it| it >> store & 1 == 1) {
+            memory.tail = Tail { position: (2, 0), commit_state: log.commit_state().naming(epoch_id(1)) };
+        }
+        let is_promised = named_by.is_some() && (ranks & !unpromised) >> store & 1 == 1;
+        let successor = (is_promised && bounds.flaw != Some(Flaw::UnseenSuccessor))
+            .then(|| (epoch_id(1), self.real_epoch(bounds, 1).quorum()));
+        RecoveryState::of(rank, memory, last_yes, !is_witness, &[]).expecting(successor.as_slice())
     }
 
     /// How the library has a start go on from the stores that it holds, unless it must stop. Its epoch is the `next`.
+    /// Also whether that takes a declaration.
     fn adopt(
         &self,
         bounds: &Bounds,
         [ranks, annexed]: [Stores; 2],
         may_resize: bool,
         next: history::Epoch,
-    ) -> Option<EpochConfig> {
+    ) -> Option<(EpochConfig, bool)> {
         // With these flaws a resize passes for a restart, with empty stores in the places of those that it lacks.
         let is_lax = may_resize
             && annexed == 0
             && matches!(bounds.flaw, Some(Flaw::HalfSuffices | Flaw::WitnessSuffices));
         let places = if is_lax { self.epochs[usize::from(self.last_epoch(ranks)?)].ranks } else { ranks };
-        let may_witness = match bounds.flaw {
-            Some(Flaw::HalfSuffices) => !is_lax,
-            Some(Flaw::FalseLoss { has_survivors }) => has_survivors || may_resize,
-            _ => true,
-        };
+        let may_witness = !(is_lax && bounds.flaw == Some(Flaw::HalfSuffices));
         let (mut all, size) = (RecoveryState::default().resizing(may_resize && !is_lax), places.count_ones());
         for (rank, store) in (0..).map(Rank).zip(members(places).chain(members(annexed))) {
             if ranks >> store & 1 == 1 {
                 all.merge(self.report(bounds, (rank, store), may_witness));
             } else if annexed >> store & 1 == 1 {
                 all.merge(self.report(bounds, (rank, store), false).annexed(rank, store_id(store)));
+            } else {
+                all.merge(RecoveryState::of(rank, Memory::default(), None, true, &[]));
             }
         }
         let job_config = JobConfig {
@@ -254,15 +278,30 @@ impl Job {
         };
         let member_info = |(rank, store)| real::member_info(rank, store_id(store), job_config);
         let member_infos = Vec::from_iter(members(places).enumerate().map(member_info));
-        all.adopt(&job_config, &member_infos, history::Epoch { size, ..next }, false).ok()
+        let adopt = |all: &RecoveryState| {
+            all.adopt(&job_config, &member_infos, history::Epoch { size, ..next.clone() }, false)
+        };
+        match adopt(&all) {
+            Ok(epoch_config) => Some((epoch_config, false)),
+            Err(Stop::StoresMissing { stores, .. }) if bounds.may_declare() => {
+                Some((adopt(&all.declaring(Some(stores))).ok()?, !is_lax))
+            }
+            Err(_) => None,
+        }
     }
 
     fn steps(&self, bounds: &Bounds) -> Vec<Step> {
         let mut steps = Vec::new();
         let usable = self.among((1 << bounds.stores) - 1, |store| {
-            store.promised != u8::MAX && !(bounds.has_false_loss() && store.holder > Some(0))
+            store.promised != u8::MAX
+                && !(bounds.has_false_loss() && store.holder > Some(bounds.hands_over.into()))
         });
         let subsets = |of: Stores| (0..=of).filter(move |it| it & !of == 0);
+        if bounds.hands_over && self.starts == 0 {
+            let has_most = |ranks: Stores| 2 * (ranks & self.epochs[0].ranks).count_ones() > bounds.ranks;
+            let rosters = subsets(usable).filter(|&it| it.count_ones() == bounds.ranks && has_most(it));
+            return rosters.map(|ranks| Step::HandOver { ranks }).collect();
+        }
         let sizes = if usize::from(self.starts) < bounds.starts { bounds.sizes } else { &[] };
         for ranks in subsets(usable).filter(|it| sizes.contains(&it.count_ones())) {
             let others = self.among(usable & !ranks, |store| store.promised > 0);
@@ -273,6 +312,14 @@ impl Job {
         for (epoch, it) in (0..=self.starts).zip(&self.epochs) {
             let held = |stores| self.among(stores, |store| store.holder == Some(epoch));
             let unsaved = if it.unpromised != 0 { it.unpromised } else { it.uninstalled };
+            if let Some(named_by) = it.named_by.filter(|_| it.unpromised == 0) {
+                // The replaced processes may still serve the old log.
+                let serving = self.among(self.epochs[0].ranks & !named_by, |it| it.holder <= Some(1));
+                if 2 * named_by.count_ones() <= bounds.ranks {
+                    steps.extend(members(serving).map(|store| Step::Name { store }));
+                    continue;
+                }
+            }
             match it.logged {
                 _ if unsaved != 0 => {
                     steps.extend(members(held(unsaved)).map(|store| Step::Save { epoch, store }))
@@ -292,6 +339,21 @@ impl Job {
     fn after(mut self, bounds: &Bounds, step: Step) -> Option<Job> {
         match step {
             Step::Start { ranks, annexed, may_resize } => self.start(bounds, [ranks, annexed], may_resize)?,
+            Step::HandOver { ranks } => {
+                let (parent, named_by) = (Some(0), Some(0));
+                self.epochs[1] = Epoch {
+                    number: 2,
+                    ranks,
+                    parent,
+                    named_by,
+                    unpromised: ranks,
+                    uninstalled: ranks,
+                    ..Epoch::default()
+                };
+                members(ranks).for_each(|it| self.stores[usize::from(it)].holder = Some(1));
+                self.starts = 1;
+            }
+            Step::Name { store } => *self.epochs[1].named_by.as_mut()? |= 1 << store,
             Step::Save { epoch, store } => {
                 let (it, saved) =
                     (&mut self.epochs[usize::from(epoch)], &mut self.stores[usize::from(store)]);
@@ -320,28 +382,32 @@ impl Job {
     fn start(&mut self, bounds: &Bounds, [ranks, annexed]: [Stores; 2], may_resize: bool) -> Option<()> {
         let held = ranks | annexed;
         let last = self.epochs[usize::from(self.last_epoch(held)?)];
-        let lost = if may_resize || annexed != 0 || bounds.has_false_loss() { 0 } else { last.ranks & !held };
-        if self.among(lost, |store| store.promised > last.number) != 0 {
-            return None;
-        }
         let number = members(held).map(|it| self.stores[usize::from(it)].promised).max()? + 1;
         let (place, unsaved) =
             (self.starts + 1, if bounds.flaw == Some(Flaw::UnwrittenAnnex) { ranks } else { held });
         self.epochs[usize::from(place)] =
             Epoch { number, ranks, unpromised: unsaved, uninstalled: unsaved, ..Epoch::default() };
-        let EpochConfig { epoch, commit_state, .. } =
+        let (EpochConfig { epoch, commit_state, .. }, is_declared) =
             self.adopt(bounds, [ranks, annexed], may_resize, self.real_epoch(bounds, place))?;
-        let is_joint = |&earlier: &u8| {
-            let Epoch { number, ranks, .. } = self.epochs[usize::from(earlier)];
-            epoch.joint.iter().any(|it| {
-                it.number == u64::from(number) && members(ranks).map(store_id).eq(it.stores.iter().copied())
-            })
-        };
-        let (joint, first) = ((0..place).filter(is_joint).map(|it| 1 << it).sum(), Log::of(&commit_state));
+        // The operator says that the job has no other stores, and has not gone on with them.
+        let others = self.among(!held, |store| store.promised > 0 && store.promised != u8::MAX);
+        let lost = if is_declared && !bounds.has_false_loss() { others } else { 0 };
+        if self.among(lost, |store| store.promised > last.number) != 0 {
+            return None;
+        }
+        let (mut joint, first) = ([0; MOST_EPOCHS], Log::of(&commit_state));
+        for Quorum { number, stores } in &epoch.joint {
+            let is_meant = |&at: &u8| {
+                u64::from(self.epochs[usize::from(at)].number) == *number && epoch.descends_from(epoch_id(at))
+            };
+            let earlier = (0..place).find(is_meant).expect("a quorum is an ancestor's");
+            joint[usize::from(earlier)] = stores.iter().map(|id| 1 << (id - 1)).sum();
+        }
         let parent =
             (0..place).find(|&it| epoch.ancestors.first().is_some_and(|parent| parent.id == epoch_id(it)));
         let it = &mut self.epochs[usize::from(place)];
         (it.parent, it.joint, it.first, it.decided, self.starts) = (parent, joint, first, first, place);
+        it.is_declared = is_declared;
         members(lost)
             .for_each(|it| self.stores[usize::from(it)] = Store { promised: u8::MAX, ..Store::default() });
         members(held).for_each(|it| self.stores[usize::from(it)].holder = Some(place));
@@ -372,8 +438,12 @@ impl Job {
             (&self.epochs[..usize::from(self.starts)], &self.epochs[usize::from(self.starts)]);
         let [before, size] = [&self.epochs[0], newest].map(|epoch| epoch.ranks.count_ones());
         let is_half_saved = earlier.iter().any(|it| it.unpromised == 0 && it.uninstalled != 0);
-        let all =
-            [(Path::Shrunk, size < before), (Path::Grown, size > before), (Path::HalfSaved, is_half_saved)];
+        let all = [
+            (Path::Shrunk, size < before),
+            (Path::Grown, size > before),
+            (Path::HalfSaved, is_half_saved),
+            (Path::Declared, newest.is_declared),
+        ];
         all.into_iter()
             .filter(|(_, is_taken)| *is_taken && newest.decided != newest.first)
             .map(|(path, _)| path)

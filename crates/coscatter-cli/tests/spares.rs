@@ -243,6 +243,13 @@ fn the_benchmark_reports_blocks_that_an_operator_gave_up_as_lost_and_not_as_wron
     cluster.destroy(&[3, 5]);
     cluster.add("--node 3");
     cluster.add("--node 5");
+    let refused = [HOSTS, HOSTS + 1].map(|machine| cluster.launchers[machine].take().unwrap().wait());
+    let (_, advice) = refused[0].stderr.split_once("COSCATTER_LOST=").expect("it needs an operator");
+    for (machine, place) in [(HOSTS, "--node 3"), (HOSTS + 1, "--node 5")] {
+        let mut command = cluster.command(machine, place);
+        cluster.launchers[machine] =
+            Some(Job::start(command.env("COSCATTER_LOST", advice.split('.').next().unwrap())));
+    }
     let ends = cluster.wait();
     let summary = cluster.records("summary").pop().unwrap();
     assert_eq!((&summary["correct"], &summary["lost_blocks"]), (&true.into(), &2.into()));

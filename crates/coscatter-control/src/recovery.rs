@@ -23,6 +23,8 @@
 //! 1. *Find*: ranks list the stores beside their own that no rank has.
 //! 2. *Annex*: rank 0 deals those out. Ranks lock them, and send up their recovery state, and which blocks there are.
 //!
+//! No promise is made unless the ranks hold a quorum of the last voters' stores, and every kept block that a missing store may have.
+//!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
 use super::history::inventory::{Candidate, Inventory};
@@ -138,8 +140,10 @@ pub(crate) struct Attempt {
     pub inventory: Box<Inventory>,
     /// The stores that the ranks are to annex. Each counts as a rank, from the job's size on.
     pub annexed: Vec<Candidate>,
-    /// On rank 0, while some are: the recovery state without them.
-    pub unannexed: Option<Box<RecoveryState>>,
+    /// On rank 0, while some are: the recovery state and the inventory without them.
+    pub unannexed: Option<(Box<RecoveryState>, Box<Inventory>)>,
+    /// On rank 0: what follows [`Order::Look`], unless a rank withdraws.
+    pub after_look: Option<Box<Order>>,
 }
 
 impl Attempt {
@@ -162,6 +166,7 @@ impl Attempt {
             inventory: Box::default(),
             annexed: Vec::new(),
             unannexed: None,
+            after_look: None,
         }
     }
 

@@ -120,6 +120,12 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let twin = (0..pid).find(is_twin);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
+        // The operator declares those disks lost, as the error says to.
+        Stop::StoresMissing { stores, .. } if process.had_cause => {
+            job.declared = Some(stores.clone());
+            restart(job, pid, Fate::Intact, false);
+            Ok(None)
+        }
         // One side must be on old disks, and then gets empty ones, as the error says to.
         Stop::Disputed { logged, lacking, .. }
             if logged.iter().chain(lacking).any(|&it| job.judge.losses.is_old(it)) =>

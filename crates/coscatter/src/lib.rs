@@ -64,8 +64,8 @@ pub use bootstrap::config::{Config, Durability};
 pub use bootstrap::key::Key;
 pub use coscatter_base::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
 pub use coscatter_base::{
-    BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order, Policy, Rank,
-    Round, Stats, Timeline, Type,
+    BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, LostStores, Op, Order,
+    Policy, Rank, Round, Stats, Timeline, Type,
 };
 pub use coscatter_core::halo::FieldMut;
 pub use coscatter_core::node::{Status, Stop};

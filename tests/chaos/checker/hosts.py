@@ -12,6 +12,7 @@ class Hosts:
             in_turn = sorted(range(len(host_of)), key=lambda r: (self.ranks[host_of[r]].index(r), host_of[r]))
             voters = in_turn[: 4 if count == 2 else 5]
         self.voters = set(voters)
+        self.odd_voters = set(voters[: (len(voters) - 1) | 1])
 
     def majority_without(self, ranks):
         return 2 * len(self.voters - set(ranks)) > len(self.voters)
@@ -34,3 +35,9 @@ class Hosts:
 
     def may_lose_log(self, ranks):
         return len(self.voters & set(ranks)) <= len(self.voters) // 2
+
+    def needs_an_operator(self, ranks, for_blocks):
+        """Whether these ranks' stores hold both copies of a block, or else could go on as the job by themselves."""
+        if for_blocks:
+            return any(self.partner(rank) in ranks for rank in ranks)
+        return 2 * len(self.odd_voters & set(ranks)) > len(self.odd_voters)

@@ -305,6 +305,16 @@ def all_ends_well(history):
         yield "L1", f"ranks {left} never {'stopped, though the log was lost' if lost else 'closed'}"
 
 
+def only_grave_losses_need_an_operator(history):
+    for process in history.processes if history.faults is not None else []:
+        for asked in process.events["declares"]:
+            history.counts["losses declared"] += 1
+            faults = [fault for it in history.episodes_between(asked["t"], asked["t"]) for fault in it.faults]
+            lost = {rank for it in faults if it.get("disks", "intact") != "intact" for rank in it["ranks"]}
+            if history.bare or not history.hosts.needs_an_operator(lost, asked["blocks"]):
+                yield 9, f"{process} was refused for {asked}, though only the disks of {lost} were lost"
+
+
 def nothing_panics(history):
     for process in history.processes:
         yield from ((17, f"{process} logged: {it['text']}") for it in process.events["panic"])
@@ -323,5 +333,6 @@ CHECKS = [
     restarted_ranks_catch_up,
     survivors_are_told,
     all_ends_well,
+    only_grave_losses_need_an_operator,
     nothing_panics,
 ]

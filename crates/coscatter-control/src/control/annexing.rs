@@ -5,7 +5,7 @@
 //! let go. Its blocks stay until they have two holders, and its state shows any later start that the job has gone on.
 
 use super::{Control, Output, Saver, decode_state};
-use crate::history::inventory::{Candidate, EpochSummary};
+use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
 use crate::history::state::{Fence, Memory, RecoveryState};
 use crate::membership::members::SavedMembers;
 use crate::recovery::{Attempt, Step};
@@ -31,11 +31,12 @@ impl Attempt {
     /// From the recovery state of *all* ranks: whether stores that no rank has could matter.
     pub(super) fn must_find_stores(&self, all: &RecoveryState) -> bool {
         let member_infos = self.roster.member_infos();
-        let may_lack_some =
-            (all.may_resize() || all.last_epoch().is_some()) && !all.is_in_place(member_infos);
+        let may_have_some =
+            all.may_resize() || all.last_epoch().is_some() || self.inventory.neighbours > Neighbours::None;
         member_infos[0].job_config.durability == Durability::Stored
             && !all.is_running()
-            && (self.inventory.has_strays || may_lack_some)
+            && (self.inventory.neighbours == Neighbours::Strays
+                || (may_have_some && !all.is_in_place(member_infos)))
     }
 
     /// Names annexed stores by their folders, as the user knows them.
@@ -98,6 +99,7 @@ impl Control {
                 is_finders_share: store.rank.0 % parts == part,
                 fence: members.origin(&memory, &store.location).fence,
                 promised: memory.promised,
+                has_commit: memory.has_any_commit(),
                 epoch: memory.epoch.as_ref().map(EpochSummary::of),
             });
         }
@@ -145,7 +147,9 @@ impl Control {
                 origin,
                 blocks.iter().map(|id| id.round).max(),
             );
-            all.merge(state.annexed(stand_in, id).holding(mail.me, &extra_replicas));
+            all.merge(
+                state.expecting(&members.successors).annexed(stand_in, id).holding(mail.me, &extra_replicas),
+            );
             let members = SavedMembers { location: Some(location), origin, ..members };
             self.annexing.held.push(Held { folder, memory, members, blocks });
         }
@@ -163,6 +167,7 @@ impl Control {
             (memory.promised, members.origin.timeline) = (self.memory.promised, self.origin.timeline);
             if let Some(epoch_config) = epoch_config {
                 memory.install(epoch_config);
+                members.successors.clear();
                 (members.claims, members.origin.fence) = (Vec::new(), Fence::Holds);
             }
             (*folder, members.encode_with(memory).into())

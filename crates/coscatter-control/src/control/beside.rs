@@ -7,29 +7,20 @@
 //!
 //! | the job | is stopped |
 //! |---|---|
-//! | has too few logs, or no block of the last scatter on either of two partners | before any promise, by [`Step::Look`] |
+//! | has too few logs, or lacks a kept block | before any promise, by [`Step::Look`] |
 //! | has no history, or one that lacks an epoch or a commit which that store has, if only in its log | before its promise is saved |
 //! | finds a block lost as it catches up | before any round, by [`Control::find_lost`] |
 
 use super::{Control, decode_state};
-use crate::history::state::{Epoch, EpochConfig, RecoveryState};
+use crate::history::inventory::Neighbours;
+use crate::history::state::{Epoch, Fence};
 use crate::recovery::Step;
-use coscatter_base::{BlockId, CommitState, OtherStore, Rank, Roster, Stop};
+use coscatter_base::{BlockId, CommitState, OtherStore, Stop};
 use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
 /// How many are named.
 const MOST_NAMED: usize = 4;
-
-/// Whether all holders of some owner's blocks lack the last scatter or checkpoint that `next` keeps.
-pub(super) fn may_lack_blocks(all: &RecoveryState, roster: &Roster, next: &EpochConfig) -> bool {
-    let Some((last, ranks)) = next.commit_state.stored_rounds().max() else { return false };
-    let lacking = BTreeSet::from_iter(all.without_blocks_since(last.round));
-    let extra_replicas = next.extra_replicas.iter().filter(|(_, holder)| !lacking.contains(holder));
-    let elsewhere = BTreeSet::from_iter(extra_replicas.map(|(owner, _)| *owner));
-    let mut owners = (0..ranks).map(Rank).filter(|owner| !elsewhere.contains(owner));
-    owners.any(|owner| roster.topology().holders(owner).all(|it| lacking.contains(&it)))
-}
 
 impl Control {
     /// Whether this process has joined no epoch, and is saving its promise of one, or is about to stop.
@@ -39,9 +30,14 @@ impl Control {
     }
 
     /// The store has looked beside itself. That comes before the promise is saved, so no rank has stored the epoch yet.
+    ///
+    /// At the start it also looks unasked, if there is any other rank's folder.
     pub fn found_beside(&mut self, mail: &mut Mail, stores: Vec<OtherStore>) {
         self.beside = stores;
-        // A running log has no need of the stores. See `find_lost`.
+        if self.attempt.is_none() {
+            self.neighbours = Neighbours::Folders;
+        }
+        // A log that is about to hand over has no need of the stores. See `find_lost`.
         let attempt = self.attempt.as_ref().filter(|it| self.must_look_beside() && it.handover.is_none());
         let Some(attempt) = attempt else { return };
         let is_current = |its: &Epoch| {
@@ -101,7 +97,9 @@ impl Control {
             memory.epoch.zip(member_infos.get(store.rank.index())).is_some_and(|(its, member_info)| {
                 let is_newer =
                     !store.is_locked && (has_more || last.is_some_and(|last| its.number > last.number));
-                let is_other = member_info.store != store.id && !self.was_only_tried(&its, &memory.heard);
+                let is_original = is_short && self.origin.fence == Fence::Copied && !store.is_locked;
+                let is_other = (member_info.store != store.id || is_original)
+                    && !self.was_only_tried(&its, &memory.heard);
                 let is_ahead = has_more || has_logged_more || last.is_none_or(|last| its.id != last.id);
                 ((is_other && (is_short || is_ahead)) || is_newer)
                     && its.size as usize == member_infos.len()

@@ -1,17 +1,19 @@
 //! One rank's part in the control protocol.
 //!
 //! The `directory` finds the ranks, by the rules of `fencing`. A `recovery` begins an epoch among all of them,
-//! and `recovering` has this rank's part in it. The epoch's `coordinator` decides its rounds.
+//! in which rank 0 gives the `orders`, and `recovering` has this rank's part. The epoch's `coordinator` decides its rounds.
 
 mod annexing;
 mod beside;
 mod newcomers;
+mod orders;
 mod recovering;
 mod saving;
 mod spares;
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
-use crate::history::state::{Epoch, Memory, Origin};
+use crate::history::inventory::Neighbours;
+use crate::history::state::{Epoch, Memory, Origin, Quorum};
 use crate::liveness::watch::Heartbeat;
 use crate::membership::directory::{Directory, Vetting, Voice};
 use crate::membership::fencing::Claim;
@@ -23,8 +25,8 @@ use annexing::Annexing;
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
-    BlockId, CheckpointRecord, CommitState, DiskRequest, Durability, EpochId, Fault, Location, Malformed,
-    MemberInfo, OtherStore, Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
+    BlockId, CheckpointRecord, CommitState, DiskRequest, Durability, EpochId, Fault, Location, LostStores,
+    Malformed, MemberInfo, OtherStore, Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
 };
 use coscatter_channel::Mail;
 use std::collections::VecDeque;
@@ -96,6 +98,8 @@ pub struct Control {
     last_yes: Option<Round>,
     /// As in [`members::SavedMembers`].
     parting_yes: Option<(EpochId, Round)>,
+    successors: Vec<(EpochId, Quorum)>,
+    declared: Vec<LostStores>,
     names_store: bool,
     /// The last ballot heard, and its attempt while that is under way.
     ballot: Ballot,
@@ -111,7 +115,9 @@ pub struct Control {
     savers: VecDeque<Saver>,
     resave: Option<(Time, Saver)>,
     cannot_save: bool,
+    /// Some of the stores beside this rank's, and whether there were any folders when it started.
     beside: Vec<OtherStore>,
+    neighbours: Neighbours,
     annexing: Box<Annexing>,
     vacancies: Box<Vacancies>,
     out: VecDeque<Output>,
@@ -164,7 +170,9 @@ impl Control {
             origin,
             last_close: None,
             last_yes: None,
-            parting_yes: members.and_then(|it| it.parting_yes),
+            parting_yes: members.as_ref().and_then(|it| it.parting_yes),
+            successors: members.map(|it| it.successors).unwrap_or_default(),
+            declared: Vec::new(),
             names_store: false,
             ballot: Ballot::default(),
             attempt: None,
@@ -177,6 +185,7 @@ impl Control {
             resave: None,
             cannot_save: false,
             beside: Vec::new(),
+            neighbours: Neighbours::None,
             annexing: Box::default(),
             vacancies: Box::default(),
             out,
@@ -194,6 +203,11 @@ impl Control {
     pub fn set_names_store(&mut self, names_store: bool) {
         self.names_store = names_store;
         self.directory.store = if names_store { StoreKind::Named } else { StoreKind::Temporary };
+    }
+
+    /// Lets the job go on without these stores.
+    pub fn declare_lost(&mut self, stores: LostStores) {
+        self.declared.push(stores);
     }
 
     /// The history of the last epoch that began here.

@@ -1,14 +1,14 @@
-//! One rank's part in a recovery: it obeys the orders, and on rank 0 it gives them too.
+//! One rank's part in a recovery: it obeys the orders.
 
-use super::beside::may_lack_blocks;
-use super::{Control, Output, Saver, newcomers};
+use super::{Control, Output, Saver};
 use crate::commit::coordinator::Coordinator;
-use crate::history::state::{CommitId, Epoch, EpochConfig, Fence, RecoveryState};
+use crate::history::inventory::Neighbours;
+use crate::history::state::{CommitId, EpochConfig, Fence, RecoveryState};
 use crate::membership::fencing::{Claim, Held};
 use crate::recovery::{Attempt, Ballot, Message, News, Order, PendingConfig, Step};
 use coscatter_base::codec::decode;
 use coscatter_base::{
-    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Rank, Roster, Round, Stop, mix,
+    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Rank, Roster, Round, Stop,
 };
 use coscatter_channel::{Mail, Topic};
 use std::collections::BTreeSet;
@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// How many promised epochs are remembered. If an earlier one wins, the ranks are sealed and found another.
 const MAX_PENDING_CONFIGS: usize = 16;
+/// How many promised epochs' voters are saved. Each takes up to 70 bytes.
+const MAX_SUCCESSORS: usize = 64;
 /// How long rank 0 waits for the old log, before it calls the roll again to see what has become of it.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -141,6 +143,8 @@ impl Control {
                     self.pending_configs
                         .insert(0, PendingConfig { handover: handover.clone(), roster, claims });
                     self.pending_configs.truncate(MAX_PENDING_CONFIGS);
+                    self.successors.insert(0, (handover.to.id, handover.to.quorum()));
+                    self.successors.truncate(MAX_SUCCESSORS);
                 }
                 (attempt.last, attempt.handover, attempt.last_commit) = (last, handover, last_commit);
                 self.memory.promised = self.memory.promised.max(number);
@@ -207,8 +211,13 @@ impl Control {
         self.out.push_back(Output::Sealed);
     }
 
-    /// Gives this rank's recovery state. These `blocks` are on its disk.
-    pub fn report_state(&mut self, mail: &mut Mail, blocks: &[BlockId]) {
+    /// Gives this rank's recovery state. These `blocks` are on its disk. Any other that `is_settled` is known to be lost.
+    pub fn report_state(
+        &mut self,
+        mail: &mut Mail,
+        blocks: &[BlockId],
+        is_settled: impl Fn(BlockId) -> bool,
+    ) {
         let is_asked = |attempt: &&Attempt| matches!(attempt.step, Step::MembershipCheck | Step::Seal);
         let Some(attempt) = self.attempt.as_ref().filter(is_asked) else { return };
         let (me, topology) = (mail.me, attempt.roster.topology());
@@ -242,6 +251,8 @@ impl Control {
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
             .resizing(self.directory.may_resize)
+            .declaring(self.declared.clone())
+            .expecting(&self.successors)
             .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
                 self.coordinator.as_ref().map(|coordinator| &coordinator.epoch_config.epoch),
@@ -265,9 +276,24 @@ impl Control {
             );
         let (step, number) = (attempt.step, self.coordinator.as_ref().map(|it| it.epoch_config.epoch.number));
         self.hear_news(mail, News::of_handover(number.zip(self.handed_over.clone())));
-        let has_strays = !self.beside.is_empty() && !self.strays(mail, &self.beside).is_empty();
-        self.attempt.iter_mut().for_each(|attempt| attempt.inventory.has_strays |= has_strays);
+        self.take_inventory(mail, blocks, is_settled);
         self.done(mail, me, step, Some(recovery_state));
+    }
+
+    fn take_inventory(&mut self, mail: &Mail, blocks: &[BlockId], is_settled: impl Fn(BlockId) -> bool) {
+        let has_strays = !self.beside.is_empty() && !self.strays(mail, &self.beside).is_empty();
+        let is_stored = self.settings.job_config.durability == Durability::Stored;
+        let Some(Attempt { inventory, .. }) = self.attempt.as_mut().filter(|_| is_stored) else { return };
+        inventory.neighbours =
+            if has_strays { Neighbours::Strays } else { inventory.neighbours.max(self.neighbours) };
+        blocks.iter().for_each(|&id| inventory.add_block(id));
+        let Some(coordinator) = &self.coordinator else { return };
+        let (topology, heard) = (coordinator.roster.topology(), &coordinator.commit_state);
+        let is_held = |&owner: &Rank| topology.holders(owner).any(|it| it == self.settings.rank);
+        for owner in topology.ranks().chain(heard.owners().skip(topology.size())).filter(is_held) {
+            heard.blocks_of(owner).filter(|&id| is_settled(id)).for_each(|id| inventory.add_block(id));
+            inventory.add_blocks_after(BlockId { round: heard.decided(), epoch: coordinator.epoch(), owner });
+        }
     }
 
     /// Notes that a rank has done a step. When all have, rank 0 gives the next order.
@@ -289,104 +315,10 @@ impl Control {
             .filter(|_| step == Step::MembershipCheck)
             .and_then(RecoveryState::naming_entry);
         self.hear_news(mail, News::of_handover(entry));
-        let Some(attempt) = &mut self.attempt else { return };
-        // What was said at the membership check is said again under the seal.
-        let recovery_state = if step == Step::MembershipCheck {
-            attempt.recovery_state.take()
-        } else {
-            attempt.recovery_state.clone()
-        };
-        let (recovery_state, member_infos, job_config) =
-            (recovery_state.unwrap_or_default(), attempt.roster.member_infos(), &self.settings.job_config);
-        let id = EpochId(mix(self.entropy ^ mix(self.ballot.1)));
-        let voters = attempt.roster.topology().voters().into_iter();
-        let voters = voters.map(|rank| (rank, member_infos[rank.index()].store)).collect();
-        let next = Epoch {
-            history: id,
-            number: recovery_state.next_number(),
-            id,
-            size: job_config.size,
-            voters,
-            ancestors: Vec::new(),
-            joint: Vec::new(),
-        };
-        let promise = |handover, last_commit| {
-            Order::Promise(
-                recovery_state.next_number(),
-                recovery_state.last_epoch().cloned(),
-                handover,
-                last_commit,
-                recovery_state.timeline(),
-            )
-        };
-        let adopt = || {
-            recovery_state.adopt(job_config, member_infos, next.clone(), self.settings.has(Bug::ReusedVoter))
-        };
-        let dismiss = |(ranks, stop)| Order::Dismiss(ranks, stop);
-        let send_off = |stragglers| match recovery_state.decided_close(member_infos) {
-            Some((epoch, last)) => Order::Leave(epoch, last),
-            None => dismiss(stragglers),
-        };
-        let order = match step {
-            Step::MembershipCheck | Step::Seal if let Some((ranks, stop)) = recovery_state.outsiders() => {
-                let has_waited = self.directory.has_awaited_successors(mail.now);
-                newcomers::verdict(&self.settings, &recovery_state, (ranks, stop), has_waited)
-            }
-            Step::MembershipCheck if recovery_state.has_epoch_for_all() => Order::CallOff,
-            Step::MembershipCheck => match recovery_state.handover(next.clone(), attempt.named()) {
-                Some(handover) => promise(Some(handover), None),
-                None => recovery_state.stragglers(member_infos).map_or(Order::Seal, send_off),
-            },
-            Step::Seal if let Some(stragglers) = recovery_state.stragglers(member_infos) => {
-                send_off(stragglers)
-            }
-            Step::Seal if attempt.must_find_stores(&recovery_state) => Order::Find,
-            Step::Find
-                if let stores = attempt.inventory.choose(&recovery_state, job_config.size)
-                    && (recovery_state.may_resize() || !stores.is_empty()) =>
-            {
-                attempt.unannexed = Some(Box::new(recovery_state));
-                Order::Annex(stores)
-            }
-            Step::Annex if let Some(unannexed) = attempt.unannexed.take() => {
-                match adopt().and_then(|it| attempt.inventory.demand_blocks(&it.commit_state).map(|()| it)) {
-                    Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
-                    Err(stop) if recovery_state.may_resize() => Order::Abort(attempt.with_folders(stop)),
-                    // Nobody has asked for this, so the job may still go on from its ranks' own stores.
-                    Err(stop) => {
-                        tracing::warn!(
-                            "the stores that no rank has are left alone: {}",
-                            attempt.with_folders(stop)
-                        );
-                        attempt.recovery_state = Some(*unannexed);
-                        Order::Annex(Vec::new())
-                    }
-                }
-            }
-            Step::Seal | Step::Find | Step::Annex => match adopt() {
-                Ok(epoch_config) if may_lack_blocks(&recovery_state, &attempt.roster, &epoch_config) => {
-                    Order::Look(recovery_state.last_epoch().cloned())
-                }
-                Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
-                Err(stop @ Stop::OtherSize { .. }) => Order::Abort(stop),
-                // The survivors wait for the originals, or to be ended.
-                Err(ref stop @ (Stop::Copied { ref ranks } | Stop::Unfenced { ref ranks, .. }))
-                    if recovery_state.is_running() =>
-                {
-                    dismiss((ranks.clone(), stop.clone()))
-                }
-                // A promise would make old stores look current at the next try, so a job that must stop does so first.
-                Err(_) => Order::Look(recovery_state.last_epoch().cloned()),
-            },
-            Step::Look if let Ok(epoch_config) = adopt() => {
-                promise(None, Some(epoch_config.commit_state.last_commit()))
-            }
-            Step::Promise if attempt.handover.is_some() => Order::HandOver,
-            Step::Look | Step::Promise => adopt().map_or_else(Order::Abort, Order::Install),
-            Step::HandOver => return self.directory.reopen(),
-            Step::Install => Order::Start,
-        };
-        self.obey(mail, order);
+        match self.next_order(mail.now, step) {
+            Some(order) => self.obey(mail, order),
+            None => self.directory.reopen(),
+        }
     }
 
     /// Gives the handover to the old log. A rank without that log says so, and once all have, rank 0 begins again.
@@ -461,6 +393,7 @@ impl Control {
 
     fn install(&mut self, mail: &mut Mail, epoch_config: &EpochConfig, saver: Saver) {
         self.memory.install(epoch_config);
+        self.successors.retain(|(_, quorum)| quorum.number > epoch_config.epoch.number);
         (self.other_labels, self.origin.fence) = (Vec::new(), Fence::Holds);
         self.last_yes.get_or_insert(Round(0));
         self.save(mail, saver);

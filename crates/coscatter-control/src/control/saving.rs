@@ -13,6 +13,7 @@ impl Control {
             location: Some(self.location),
             origin: self.origin,
             parting_yes: self.parting_yes,
+            successors: self.successors.clone(),
         };
         members.encode_with(&self.memory).into()
     }

@@ -62,7 +62,7 @@ pub struct Epoch {
     pub voters: Vec<(Rank, u64)>,
     /// The last few epochs that it descends from, its parent first. A greater number does not show ancestry.
     pub ancestors: Vec<Ancestor>,
-    /// Until it is known to have begun: the earlier voters of whom a majority is needed too, in order to adopt it.
+    /// Until it is known to have begun: the earlier voters of whom a quorum is needed too, in order to adopt it.
     pub joint: Vec<Quorum>,
 }
 

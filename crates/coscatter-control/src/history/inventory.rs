@@ -1,8 +1,8 @@
-//! What lies on the disks of a job that starts: stores that are no rank's own, and blocks. It is gathered up the tree.
+//! What lies on the disks of a job that recovers: stores that are no rank's own, and blocks. It is gathered up the tree.
 
 use super::epoch_config::MAX_ANCESTORS;
 use super::state::{Epoch, Fence, RecoveryState};
-use coscatter_base::{BlockId, CommitState, EpochId, Fault, Rank, Round, Stop, mix};
+use coscatter_base::{BlockId, CommitState, EpochId, Fault, Rank, Round, mix};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,7 @@ pub(crate) struct Candidate {
     pub is_finders_share: bool,
     pub fence: Fence,
     pub promised: u64,
+    pub has_commit: bool,
     pub epoch: Option<EpochSummary>,
 }
 
@@ -36,13 +37,31 @@ impl EpochSummary {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// What a rank saw beside its store when it started. It looked into only some of the folders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Neighbours {
+    #[default]
+    None,
+    /// Other ranks' folders, whatever those hold.
+    Folders,
+    /// Blocks of this job, in a store that no rank has.
+    Strays,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Rounds {
+    Only(Round),
+    /// Those commit only once the running rank that says so has stored their blocks.
+    After(Round),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inventory {
-    /// Some rank has seen blocks of this job in a store that no rank has.
-    pub has_strays: bool,
+    /// The most that any rank has seen.
+    pub neighbours: Neighbours,
     candidates: BTreeMap<u64, Candidate>,
-    /// By round: the owners whose blocks have been verified somewhere.
-    blocks: BTreeMap<(Round, EpochId), BTreeSet<Rank>>,
+    /// By round: the owners whose blocks have been verified somewhere, or that a running rank knows to be lost.
+    blocks: BTreeMap<(Rounds, EpochId), BTreeSet<Rank>>,
 }
 
 impl Inventory {
@@ -56,11 +75,16 @@ impl Inventory {
     }
 
     pub fn add_block(&mut self, id: BlockId) {
-        self.blocks.entry((id.round, id.epoch)).or_default().insert(id.owner);
+        self.blocks.entry((Rounds::Only(id.round), id.epoch)).or_default().insert(id.owner);
+    }
+
+    /// The old epoch goes on during a membership check, so a holder answers for the rounds after that of `last` too.
+    pub fn add_blocks_after(&mut self, last: BlockId) {
+        self.blocks.entry((Rounds::After(last.round), last.epoch)).or_default().insert(last.owner);
     }
 
     pub fn merge(&mut self, other: Inventory) {
-        self.has_strays |= other.has_strays;
+        self.neighbours = self.neighbours.max(other.neighbours);
         other.candidates.into_values().for_each(|candidate| self.add_candidate(candidate));
         other
             .blocks
@@ -88,13 +112,26 @@ impl Inventory {
         kin().filter(|it| is_wanted && is_recent(it)).collect()
     }
 
-    /// Fails unless every block that `commit_state` keeps is on some disk.
-    pub fn demand_blocks(&self, commit_state: &CommitState) -> Result<(), Stop> {
-        commit_state.stored_rounds().try_for_each(|(BlockId { round, epoch, .. }, ranks)| {
-            let found = self.blocks.get(&(round, epoch));
-            let missing = (0..ranks).map(Rank).filter(|owner| found.is_none_or(|it| !it.contains(owner)));
+    /// The stores that have commits of another run than `all` goes on from, unless every rank has its own store of that.
+    /// Nothing else tells which of the two is the job.
+    pub fn unexplained(&self, all: &RecoveryState) -> Vec<Candidate> {
+        let (history, is_unclear) = (all.last_epoch().map(|it| it.history), !all.have_all_stored_it());
+        let is_other = |it: &Candidate| it.has_commit && it.epoch.map(|its| its.history) != history;
+        self.candidates.values().copied().filter(|it| is_unclear && is_other(it)).collect()
+    }
+
+    /// The first round that `commit_state` keeps and that lacks blocks on all disks, with some of their owners.
+    pub fn lacking(&self, commit_state: &CommitState) -> Option<(Round, Vec<Rank>)> {
+        commit_state.stored_rounds().find_map(|(BlockId { round, epoch, .. }, ranks)| {
+            let covers = |rounds: Rounds| match rounds {
+                Rounds::Only(only) => only == round,
+                Rounds::After(last) => last < round,
+            };
+            let found = self.blocks.iter().filter(|((rounds, its), _)| *its == epoch && covers(*rounds));
+            let found = Vec::from_iter(found.map(|(_, owners)| owners));
+            let missing = (0..ranks).map(Rank).filter(|owner| !found.iter().any(|it| it.contains(owner)));
             let owners = Vec::from_iter(missing.take(Fault::MAX_LISTED));
-            if owners.is_empty() { Ok(()) } else { Err(Stop::BlocksMissing { round, owners }) }
+            (!owners.is_empty()).then_some((round, owners))
         })
     }
 }

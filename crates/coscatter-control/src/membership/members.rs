@@ -5,7 +5,7 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::fencing::{Claim, Held};
-use crate::history::state::{Fence, Memory, Origin};
+use crate::history::state::{Fence, Memory, Origin, Quorum};
 use coscatter_base::codec::{append, decode, decode_prefix, encode};
 use coscatter_base::{EpochId, Location, Malformed, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub(crate) struct SavedMembers {
     pub origin: Origin,
     /// The last yes of a process that has left this epoch for good, in a `close` that was in doubt.
     pub parting_yes: Option<(EpochId, Round)>,
+    /// The epochs that it has promised for a handover, and their voters. They follow the rest, if there are any.
+    #[serde(skip)]
+    pub successors: Vec<(EpochId, Quorum)>,
 }
 
 impl SavedMembers {
@@ -31,6 +34,9 @@ impl SavedMembers {
     pub fn encode_with(&self, memory: &Memory) -> Vec<u8> {
         let mut state = encode(memory);
         append(self, &mut state);
+        if !self.successors.is_empty() {
+            append(&self.successors, &mut state);
+        }
         state
     }
 
@@ -81,7 +87,10 @@ pub fn may_be_needed(saved: &[u8]) -> bool {
 /// A saved state, or a block's label, which has no members.
 pub(crate) fn decode_state(bytes: &[u8]) -> Result<(Memory, SavedMembers), Malformed> {
     let (memory, rest) = decode_prefix(bytes)?;
-    Ok((memory, if rest.is_empty() { SavedMembers::default() } else { decode(rest)? }))
+    let (members, rest) =
+        if rest.is_empty() { (SavedMembers::default(), rest) } else { decode_prefix(rest)? };
+    let successors = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+    Ok((memory, SavedMembers { successors, ..members }))
 }
 
 /// The ranks whose members `rank` saves.

@@ -1,4 +1,4 @@
-//! Whether a process that stops as *forked* or as *may have closed* has the cause that reference/stores.md asks for.
+//! Whether a process that stops as *forked*, *stores missing* or *may have closed* has the cause that reference/stores.md asks for.
 //!
 //! It goes by what the disks hold and the callers have heard, and not by the recovery state that the ranks have gathered.
 
@@ -8,8 +8,9 @@ use crate::disk::Image;
 use crate::judge::forks::{check_kept, last_commit};
 use bytes::Bytes;
 use coscatter_base::codec::decode_prefix;
-use coscatter_base::{Rank, Roster, Round, Spec, Stop};
+use coscatter_base::{LostStores, Rank, Roster, Round, Spec, Stop};
 use coscatter_control::history::state::{CommitId, Epoch, Memory};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// How a process stands, or stood when it died. Its disk may have passed to another since.
@@ -52,6 +53,18 @@ impl Job {
         }
     }
 
+    /// What the operator declares to a process that starts on `image`.
+    pub(super) fn declarations(&self, image: &Image) -> Vec<LostStores> {
+        if !self.declares_every_loss {
+            return Vec::from_iter(self.declared.clone());
+        }
+        let all =
+            (0..self.processes.len()).flat_map(|pid| self.standing(pid).memories).chain(memories(image));
+        let epochs = BTreeSet::from_iter(all.filter_map(|it| Some(it.epoch?.id)));
+        let ranks = Vec::from_iter((0..self.scenario.job_config.size).map(Rank));
+        epochs.into_iter().map(|epoch| LostStores { ranks: ranks.clone(), epoch }).collect()
+    }
+
     /// Notes what a dying process has left on its disk, which may have finished a write.
     pub(super) fn note_death(&mut self, pid: Pid, standing: Standing) {
         let process = &mut self.processes[pid];
@@ -67,6 +80,8 @@ impl Job {
         match stop {
             Stop::Forked { ranks, .. } => self.have_forked(pid, ranks, &all()),
             Stop::MayHaveClosed { round } => self.may_have_closed(pid, *round, &all()),
+            Stop::StoresMissing { blocks_of: None, .. } => self.judge.losses.include_a_quorum(),
+            &Stop::StoresMissing { blocks_of: Some(round), .. } => self.judge.losses.may_have_lost_in(round),
             _ => false,
         }
     }

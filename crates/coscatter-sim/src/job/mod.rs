@@ -108,6 +108,10 @@ pub struct Job {
     pub job_name: u64,
     /// Whether those have `COSCATTER_RESIZE`.
     pub may_resize: bool,
+    /// What those have as `COSCATTER_LOST`. It is never taken back, as if it were left in a script.
+    pub declared: Option<coscatter_base::LostStores>,
+    /// Whether an operator declares lost, rightly or not, whichever stores a start lacks, before it can stop for them.
+    pub declares_every_loss: bool,
     /// The frames between hosts, while they are counted.
     pub traffic: Option<Traffic>,
     /// Makes the store that an earlier run may have left on the machine where a rank restarts.
@@ -133,6 +137,8 @@ impl Job {
             trace,
             job_name: 0,
             may_resize: false,
+            declared: None,
+            declares_every_loss: false,
             traffic: None,
             store_of_another_run: None,
             scenario,
@@ -217,6 +223,7 @@ impl Job {
         if self.may_resize {
             node.allow_resize();
         }
+        self.declarations(&disk.image).into_iter().for_each(|stores| node.declare_lost(stores));
         if !disk.beside.borrow().is_empty() {
             node.handle(Time::ZERO, Event::Disk(disk.look_beside()));
         }

@@ -86,6 +86,13 @@ impl Losses {
         doomed || self.dooms(block.owner) || (spoiled > 0 && (spoiled > 1 || self.ever || alone))
     }
 
+    /// The same for any block of `round`.
+    pub fn may_have_lost_in(&self, round: Round) -> bool {
+        self.topologies.iter().flat_map(Topology::ranks).any(|owner| self.dooms(owner))
+            || self.doomed.values().any(|&before| round < before)
+            || self.spoiled.keys().any(|&id| id.round == round && self.may_have_lost(id))
+    }
+
     /// Whether a block may lack one of its two copies, even after a recovery.
     pub fn may_have_spoiled(&self, block: BlockId) -> bool {
         self.may_have_lost(block) || self.spoiled.contains_key(&block)
@@ -99,6 +106,15 @@ impl Losses {
     /// Whether most voters are on lost disks or on copies, neither of which shuts out the old process.
     pub fn leave_the_log_unfenced(&self) -> bool {
         self.are_most_voters(|voter| self.lost.contains(voter) || self.copied.contains(voter))
+    }
+
+    /// Whether the voters on lost disks or on copies are most, or half without the last. They could go on by themselves.
+    pub fn include_a_quorum(&self) -> bool {
+        let is_bad = |voter: &&Rank| self.lost.contains(voter) || self.copied.contains(voter);
+        self.topologies.iter().map(Topology::voters).any(|voters| {
+            let odd = &voters[..(voters.len() - 1) | 1];
+            odd.iter().filter(is_bad).count() > odd.len() / 2
+        })
     }
 
     /// Whether a round that a rank voted against may be on no voter's disk.

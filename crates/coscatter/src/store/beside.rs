@@ -29,6 +29,11 @@ pub(super) fn look(folder: &Folder, has_history: bool) -> Option<Vec<OtherStore>
     Some(chosen.filter_map(|other| look_at(folder, other, has_history, true)).collect())
 }
 
+/// Whether `folder` is known to be the only rank's that is there.
+pub(super) fn is_alone(folder: &Folder) -> bool {
+    folders_beside(folder).is_some_and(|(_, all)| all.len() == 1)
+}
+
 /// The rank whose folder this is, and the folders of all ranks that are there, its own among them.
 fn folders_beside(folder: &Folder) -> Option<(u32, Vec<(u32, PathBuf)>)> {
     let rank_of = |store: &Path| {

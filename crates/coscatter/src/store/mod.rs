@@ -138,6 +138,10 @@ impl Store {
         open().map_err(|error| Error::from_io(doing, error))
     }
 
+    pub fn has_neighbours(&self) -> bool {
+        !beside::is_alone(&self.folder)
+    }
+
     pub fn look_beside(&self) -> Vec<OtherStore> {
         beside::look(&self.folder, !self.state.is_new()).unwrap_or_default()
     }

@@ -147,7 +147,7 @@ fn test_a_backup(is_restored: bool, complaint: &str) {
     }
     assert_stops(&mut job, &[0, 1], complaint);
     fs::remove_dir_all(job.store(0)).unwrap();
-    job.restart(&[0, 1]);
+    job.restart_declaring(&[0, 1]);
     assert_eq!(job.ask(&[0, 1], Order::Outcome(scatter.next())), Got::Done);
     job.check_kept(scatter, 1);
 }

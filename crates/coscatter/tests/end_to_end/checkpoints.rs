@@ -266,7 +266,7 @@ fn items_whose_two_disks_are_gone_are_lost_and_the_others_can_still_be_restored(
     let mut job = Job::start(&[1; 5], &[]);
     let round = job.save(1, ITEMS).next();
     job.lose_machines(&[1, 2]);
-    job.restart(&[1, 2]);
+    job.restart_declaring(&[1, 2]);
     assert_eq!(
         job.ask(&job.all(), Order::Saving(Saving::Restore(vec![0, 2, 3, 4]))),
         Got::Commit { round, tag: 1 }

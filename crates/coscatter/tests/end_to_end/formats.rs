@@ -273,7 +273,14 @@ fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right
         assert!(contents(root.path()) == before, "the stores have changed");
 
         restore_stores(&[&root], "copy").unwrap();
-        assert!(run_the_job(root.path()));
+        // Without the first of two voters, the job needs an operator's word.
+        let lost = (!before.contains_key(Path::new("rank-0/state"))).then(|| {
+            match each(configs(SHAPE, on(root.path())), |config| World::join(config).err()).remove(0) {
+                Some(coscatter::Error::Stopped(coscatter::Stop::StoresMissing { stores, .. })) => stores,
+                other => panic!("{other:?}"),
+            }
+        });
+        assert!(run_the_job_with(|config| (on(root.path())(config), config.lost = lost.clone()).0));
         for config in configs(SHAPE, stranger) {
             assert!(World::join(config).err().unwrap().to_string().contains("COSCATTER_JOB=fixture"));
         }

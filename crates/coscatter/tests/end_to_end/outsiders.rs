@@ -34,7 +34,7 @@ fn blocks_that_are_deleted_under_a_running_rank_are_stored_again_even_if_only_me
         job.commit(3);
         job.kill(&job.all());
         fs::remove_dir_all(job.store(0)).unwrap();
-        job.restart(&job.all());
+        job.restart_declaring(&job.all());
         (1..).zip(rounds).for_each(|(step, round)| job.check_kept(round, step));
     }
 }

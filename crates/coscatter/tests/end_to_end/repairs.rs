@@ -48,7 +48,7 @@ fn a_rank_that_restarts_on_a_full_disk_gets_its_copies_once_there_is_room_and_th
     assert_eq!(job.got(1), Got::Joined { restarted: true });
     wait_until(|| job.ask(&[0], Order::Shortage) == Got::Ranks(vec![]));
     lose_disks(&mut job, &[0]);
-    job.restart(&[0]);
+    job.restart_declaring(&[0]);
     (1..).zip(rounds).for_each(|(step, round)| job.check_kept(round, step));
 }
 

@@ -317,3 +317,32 @@ fn a_linear_result_that_is_opened_as_a_grid_is_read_with_all_its_components() {
         assert_eq!(opened.read(&[11, 1]).unwrap(), [3, 6, 9, 0, 0, 0]);
     });
 }
+
+#[test]
+fn a_resize_that_finds_no_store_begins_no_job() {
+    let machines = machines_after("aabb");
+    assert_eq!(machines.refusal("xyz", true), Stop::NothingToResume);
+}
+
+#[test]
+fn a_job_does_not_go_on_from_a_trial_run_beside_the_stores_of_another() {
+    let machines = machines_after("cc");
+    machines.run("aabb", false, |world| step(world, 0));
+    machines.run("aabb", false, |world| step(world, 1));
+    for (places, resize) in [("ccaabb", true), ("cb", false)] {
+        let stop = machines.refusal(places, resize).to_string();
+        assert!(stop.contains("has results of this job in the folders of ranks"), "{stop}");
+    }
+    machines.lose("c");
+    machines.run("ccaabb", true, |world| step(world, 2));
+}
+
+#[test]
+fn a_job_that_has_shrunk_finds_its_stores_among_many_old_folders_when_its_machines_change_places() {
+    let machines = machines_after("ab");
+    // Those of a larger job have no blocks left. A sample of the folders then misses the one that has.
+    for (machine, rank) in ["a", "b"].into_iter().flat_map(|it| (20..60).map(move |rank| (it, rank))) {
+        fs::create_dir(machines.0.path().join(format!("{machine}/rank-{rank}"))).unwrap();
+    }
+    machines.run("ba", false, |world| step(world, 1));
+}

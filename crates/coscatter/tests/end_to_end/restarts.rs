@@ -182,7 +182,7 @@ fn a_block_whose_disk_and_copy_are_both_gone_is_lost_and_the_job_goes_on() {
     let round = job.commit(1);
     job.kill(&[2, 3]);
     [2, 3].into_iter().for_each(|rank| fs::remove_dir_all(job.store(rank)).unwrap());
-    job.restart(&[2, 3]);
+    job.restart_declaring(&[2, 3]);
     assert_eq!(job.ask(&[2], Order::Open(round)), Got::Lost(Rank(2)));
     assert_eq!(job.ask(&[0], Order::ReadAll(round)), Got::Lost(Rank(2)));
     job.check_block(3, 1, job.ask(&[3], Order::Open(round)));

@@ -50,6 +50,8 @@ fn half_of_a_job_in_another_place_stops_and_names_its_stores_and_resumes_in_its_
     let Got::Other(error) = job.got(0) else { panic!("it has joined") };
     assert!(error.contains("has results of this job in") && error.contains("/rank-"), "{error}");
     start_on(&mut job, &["spare", "b"]);
+    job.declare_lost(&job.all());
+    start_on(&mut job, &["spare", "b"]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.check_kept(round, 1);
 }

@@ -110,8 +110,18 @@ fn main() -> Result<()> {
 
     // Each process has arguments of its own.
     config.world = Some("chaos".into());
-    let bytes_before = watch::resident_bytes();
-    let world = World::join(config).inspect_err(|error| record.put("stop", describe(error)))?;
+    let (bytes_before, world) = loop {
+        match (watch::resident_bytes(), World::join(config.clone())) {
+            // It is its own operator. The checker judges whether the job had cause to ask for one.
+            (_, Err(coscatter::Error::Stopped(coscatter::Stop::StoresMissing { stores, blocks_of }))) => {
+                record.put("declares", json!({"stores": stores.to_string(), "blocks": blocks_of.is_some()}));
+                (config.lost, config.restarts) = (Some(stores), config.restarts + 1);
+            }
+            (bytes, joined) => {
+                break (bytes, joined.inspect_err(|error| record.put("stop", describe(error)))?);
+            }
+        }
+    };
     let hosts: Vec<_> = (0..world.size()).map(|rank| world.host_of(rank)).collect();
     let kept: Vec<_> = world.kept().iter().map(|commit| (commit.round.0, commit.tag)).collect();
     let last = world.last_committed().map(|commit| (commit.round.0, commit.tag));

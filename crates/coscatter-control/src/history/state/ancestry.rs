@@ -6,7 +6,7 @@
 //! Invariant: no rank takes part in an epoch that lacks a commit which its disk or its process has given to a caller.
 //! It is an *outsider*, and stops before any rank has saved anything.
 
-use super::{CommitId, Epoch, Memory, Origin, RecoveryState};
+use super::{CommitId, Epoch, Memory, Origin, Quorum, RecoveryState};
 use coscatter_base::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +18,18 @@ pub(super) struct Branch {
     pub witness: Option<Round>,
     /// Whether one of those ranks is running, and has not only left its word.
     pub has_live_witness: bool,
+    /// The epochs that its stores have promised for a handover, and their voters.
+    pub successors: Vec<(EpochId, Quorum)>,
 }
 
 impl Branch {
     pub fn of(memory: Memory, witness: Option<Round>) -> Option<Branch> {
-        memory.epoch.is_some().then_some(Branch { memory, witness, has_live_witness: witness.is_some() })
+        memory.epoch.is_some().then_some(Branch {
+            memory,
+            witness,
+            has_live_witness: witness.is_some(),
+            successors: Vec::new(),
+        })
     }
 
     /// Whether anybody could miss it. A recovery that never finished leaves a history that nobody would.
@@ -99,9 +106,16 @@ impl RecoveryState {
         ranks
     }
 
-    /// The ranks that have no block of `round`, nor of a later one.
-    pub fn without_blocks_since(&self, round: Round) -> Vec<Rank> {
-        self.ranks(|it| it.stored < round)
+    /// Whether all these ranks have stored the last epoch.
+    pub fn have_all_stored_it(&self) -> bool {
+        self.last_epoch().is_some_and(|last| self.count(|it| !it.has(last)) == 0)
+    }
+
+    /// A running process that has missed the last epoch. Another has been its rank meanwhile.
+    pub fn superseded(&self) -> Option<Rank> {
+        let last = self.last_epoch()?;
+        let is_of_job = |it: &Account| it.running.is_some_and(|(history, _)| history == last.history);
+        self.ranks(|it| is_of_job(it) && it.promised < last.number).first().copied()
     }
 
     /// Whether any of these processes has begun an epoch.

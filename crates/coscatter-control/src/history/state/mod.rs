@@ -5,6 +5,7 @@
 mod ancestry;
 mod disputes;
 mod origin;
+mod quorums;
 mod resize;
 mod voters;
 
@@ -12,7 +13,8 @@ pub use super::epoch_config::{Ancestor, CommitId, Epoch, EpochConfig, Quorum};
 pub use super::handover::Handover;
 use ancestry::{Account, Branch, Close};
 use coscatter_base::{
-    CommitState, Durability, EpochId, Fault, JobConfig, MemberInfo, Outcome, Rank, Record, Round, Stop,
+    CommitState, Durability, EpochId, Fault, JobConfig, LostStores, MemberInfo, Outcome, Rank, Record, Round,
+    Stop,
 };
 pub use origin::{Fence, Origin, Timeline};
 use serde::{Deserialize, Serialize};
@@ -153,6 +155,15 @@ impl Memory {
     }
 }
 
+/// What an operator has allowed some rank.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Permission {
+    /// `COSCATTER_RESIZE`.
+    Resize,
+    /// `COSCATTER_LOST`.
+    DoWithout(LostStores),
+}
+
 /// What some ranks know together. Nothing is chosen on the way up the tree, so the order of merging does not matter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryState {
@@ -170,8 +181,7 @@ pub struct RecoveryState {
     promised_logs: Vec<EpochId>,
     /// The epochs of the very processes on the roll, which each of these ranks serves or has promised.
     shared: Vec<EpochId>,
-    /// Some rank was started with `COSCATTER_RESIZE`.
-    may_resize: bool,
+    permissions: Vec<Permission>,
     /// The stores that no rank has as its own, each with the number under which it is counted like one.
     annexed: Vec<(Rank, u64)>,
 }
@@ -211,6 +221,8 @@ impl RecoveryState {
     pub fn with_store(mut self, labels: &[Memory], origin: Origin, stored: Option<Round>) -> RecoveryState {
         for (account, _) in &mut self.accounts {
             (account.origin, account.stored) = (origin, stored.unwrap_or_default());
+            // A promise alone may be of a start that was refused, and ties a store to no job.
+            account.origin.timeline = origin.timeline.filter(|_| account.epoch.is_some());
             account.given.extend(labels.iter().filter_map(|label| label.given));
         }
         labels.iter().filter_map(|label| Branch::of(label.clone(), None)).for_each(|it| self.add_branch(it));
@@ -264,6 +276,12 @@ impl RecoveryState {
         self.choose().map(|(epoch, _)| epoch)
     }
 
+    /// The newest that is known of that epoch's log, decided or not.
+    pub fn last_commit_state(&self) -> Option<&CommitState> {
+        let Memory { tail, heard, .. } = &self.choose()?.1.memory;
+        Some(if tail.commit_state.extends(heard) { &tail.commit_state } else { heard })
+    }
+
     /// From the recovery state of *all* ranks: whether the last epoch has all their processes, so that no other is needed.
     pub fn has_epoch_for_all(&self) -> bool {
         self.last_epoch().is_some_and(|epoch| self.shared.contains(&epoch.id))
@@ -288,7 +306,7 @@ impl RecoveryState {
             }
         }
         self.logs.extend(other.logs);
-        self.may_resize |= other.may_resize;
+        unite(&mut self.permissions, other.permissions);
         self.annexed.extend(other.annexed);
         self.promised_logs.extend(other.promised_logs);
         self.shared.retain(|epoch| other.shared.contains(epoch));
@@ -303,6 +321,7 @@ impl RecoveryState {
             Some(known) => {
                 known.witness = known.witness.into_iter().chain(branch.witness).min();
                 known.has_live_witness |= branch.has_live_witness;
+                unite(&mut known.successors, branch.successors);
                 known.memory.absorb(branch.memory);
             }
             None => self.branches.push(branch),
@@ -447,6 +466,11 @@ impl RecoveryState {
         };
         Ok(EpochConfig { epoch, commit_state, extra_replicas })
     }
+}
+
+fn unite<T: PartialEq>(known: &mut Vec<T>, mut more: Vec<T>) {
+    more.retain(|it| !known.contains(it));
+    known.extend(more);
 }
 
 /// A commit state with `outcome` as its next, if that is for `round`. The first record for a round wins.

@@ -50,7 +50,7 @@ pub struct Timeline(pub u64);
 pub struct Origin {
     /// Against the process that stored its last epoch.
     pub fence: Fence,
-    /// A store that has saved nothing has none. It takes the job's with its first promise.
+    /// A store that has saved nothing has none. It takes the job's with each promise, and is held to it once it has an epoch.
     pub timeline: Option<Timeline>,
     /// The epoch that it had when it was last restored, or found copied or moved.
     pub moved_in: Option<EpochId>,

@@ -1,38 +1,16 @@
-//! Adopting a log on other ranks than those that kept it: a change of membership by joint consensus, as in Raft.
+//! Adopting a log, perhaps on other ranks than those that kept it.
 //!
-//! A plain restart takes a voter's store that it lacks for lost. A start that may resize, or has *annexed* stores that
-//! are no rank's own, cannot: the rest of the job may be starting elsewhere. So it needs a strict majority of the last
-//! voters' stores, and saves its promise and its epoch in all that it holds. Until that epoch has begun, some of them may
-//! lack it. So whoever adopts it before then needs a majority of the earlier voters too.
-//!
-//! Invariant: of two starts that hold no store in common, at most one goes on. journal/resize-model.md has the rules that fail.
+//! A start that may resize, or has *annexed* stores that are no rank's own, finds its voters by their stores. `quorums`
+//! says how many it needs. journal/resize-model.md has the rules that fail.
 
-use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Quorum, RecoveryState};
-use coscatter_base::{EpochId, JobConfig, MemberInfo, Rank, Stop};
-
-impl Epoch {
-    fn quorum(&self) -> Quorum {
-        Quorum { number: self.number, stores: self.voters.iter().map(|(_, store)| *store).collect() }
-    }
-
-    /// The least number that a store has promised, if its vote can count towards adopting this epoch.
-    pub fn first_quorum_number(&self) -> u64 {
-        self.joint.first().map_or(self.number, |quorum| quorum.number)
-    }
-}
-
-fn demand_majority(found: usize, voters: usize) -> Result<(), Stop> {
-    if 2 * found > voters {
-        Ok(())
-    } else {
-        Err(Stop::NoMajority { found: found as u32, voters: voters as u32 })
-    }
-}
+use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Permission, RecoveryState};
+use coscatter_base::{Durability, EpochId, JobConfig, MemberInfo, Rank, Stop};
 
 impl RecoveryState {
     /// The recovery state of a rank that was started with `COSCATTER_RESIZE`, or not.
-    pub fn resizing(self, may_resize: bool) -> RecoveryState {
-        RecoveryState { may_resize, ..self }
+    pub fn resizing(mut self, may_resize: bool) -> RecoveryState {
+        self.permissions.extend(may_resize.then_some(Permission::Resize));
+        self
     }
 
     /// The recovery state of the annexed `store`, which is counted as the rank `stand_in`, beyond the job's size.
@@ -47,7 +25,7 @@ impl RecoveryState {
 
     /// Whether any of these ranks may resize the job.
     pub fn may_resize(&self) -> bool {
-        self.may_resize
+        self.permissions.contains(&Permission::Resize)
     }
 
     /// The history that the job goes on from, if any of these stores has a commit of it.
@@ -77,49 +55,40 @@ impl RecoveryState {
         &self,
         job_config: &JobConfig,
         member_infos: &[MemberInfo],
-        mut next: Epoch,
+        next: Epoch,
         trusting: bool,
     ) -> Result<EpochConfig, Stop> {
-        let is_strict = self.may_resize || !self.annexed.is_empty();
-        let regrouped = is_strict.then(|| Box::new(self.by_stores(member_infos)));
+        let has_moved = self.may_resize() || !self.annexed.is_empty();
+        let regrouped = has_moved.then(|| Box::new(self.by_stores(member_infos)));
         let (all, holders) =
             regrouped.as_deref().map_or((self, member_infos), |(all, holders)| (all, holders));
         let Some((old, branch)) = all.choose() else {
-            return all.adopt_in_place(job_config, holders, next, trusting);
+            return match self.may_resize() {
+                true => Err(Stop::NothingToResume),
+                false => all.adopt_in_place(job_config, holders, next, trusting),
+            };
         };
-        if old.size != next.size && !self.may_resize {
+        if old.size != next.size && !self.may_resize() {
             return Err(Stop::OtherSize { stored: old.size, size: next.size });
         }
-        next.joint = old.joint.clone();
-        next.joint.extend(Some(old.quorum()).filter(|it| is_strict && it.stores != next.quorum().stores));
-        let mut adopted = all.adopt_in_place(job_config, holders, next, trusting);
-        if adopted.as_ref().is_err_and(|stop| !matches!(stop, Stop::LogLost { .. })) {
-            return adopted;
+        let adopted = all.adopt_in_place(job_config, holders, next, trusting);
+        if self.may_resize() && matches!(adopted, Ok(_) | Err(Stop::LogLost { .. })) {
+            all.demand_majorities(old, &branch.memory, holders)?;
         }
-        if is_strict {
-            let lost = all.lost_voters(old, &branch.memory, holders);
-            let better_than =
-                |fence| old.voters.len() - lost.len() - all.unfenced_voters(old, &lost, fence).len();
-            demand_majority(better_than(Fence::Copied), old.voters.len())?;
-            // Whatever else a voter has logged was never decided. It may come back when these stores can no longer show that.
-            if let Ok(EpochConfig { epoch, .. }) = &mut adopted
-                && 2 * better_than(Fence::Moved) > old.voters.len()
-            {
-                epoch
-                    .ancestors
-                    .iter_mut()
-                    .filter(|it| it.id == old.id)
-                    .for_each(|it| it.term = Ancestor::EVERY_TERM);
-            }
+        let mut adopted = adopted?;
+        let epoch = &mut adopted.epoch;
+        if job_config.durability == Durability::Stored && !trusting {
+            let own = epoch.quorum().stores;
+            epoch.joint = all.demand_quorums(old, &branch.memory, holders)?;
+            epoch.joint.retain(|it| it.stores != own);
         }
-        for Quorum { number, stores } in &old.joint {
-            let fit = all.ranks(|it| it.promised >= *number && it.origin.fence != Fence::Copied);
-            let is_found = |store: &&u64| {
-                fit.iter().filter_map(|it| holders.get(it.index())).any(|it| it.store == **store)
-            };
-            demand_majority(stores.iter().filter(is_found).count(), stores.len())?;
+        // Whatever else a voter has logged was never decided. It may come back when these stores can no longer show that.
+        let unfenced = |lost: Vec<Rank>| lost.len() + all.unfenced_voters(old, &lost, Fence::Moved).len();
+        if has_moved && 2 * unfenced(all.lost_voters(old, &branch.memory, holders)) < old.voters.len() {
+            let parents = epoch.ancestors.iter_mut().filter(|it| it.id == old.id);
+            parents.for_each(|it| it.term = Ancestor::EVERY_TERM);
         }
-        adopted
+        Ok(adopted)
     }
 
     /// The same state with each voter named by whoever has its store, and member infos for the annexed stores too.

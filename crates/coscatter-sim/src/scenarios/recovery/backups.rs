@@ -157,6 +157,7 @@ pub(super) fn test_again(
 pub(super) fn start_test(test: &mut Trial, backup: &[Image], way: Way) {
     test.power_off();
     test.roll_back();
+    test.job.declares_every_loss = true;
     let new_name = 1 + backup.iter().map(|it| it.location.inode).max().unwrap();
     let prepare = |image: &Image| match way {
         Way::Restore => image.copied().restored(new_name),
@@ -271,7 +272,7 @@ fn most_voters_on_a_tested_snapshot_from_before_the_last_restart_stop_a_running_
 fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commit_is_dropped() {
     let mut rescued = Vec::new();
     for (way, delay) in WAYS.into_iter().flat_map(|it| (0..80).map(move |nth| (it, us(250 * nth)))) {
-        let mut trial = job(&[0, 0, 1, 1], 0);
+        let mut trial = job(&[0, 0, 1, 1], 0).declaring_every_loss();
         trial.pass(ms(100));
         let tested = test_the_backup(&trial, &images(&trial), way);
         let round = trial.call();
@@ -407,7 +408,7 @@ pub(super) fn restore_in(
     test: impl Fn(&mut Trial, &[Image], &mut [Image]) -> Vec<Image>,
 ) -> Vec<Option<Stop>> {
     let run = |delay: Duration| {
-        let mut trial = begin();
+        let mut trial = begin().declaring_every_loss();
         trial.pass(ms(100));
         let pids = trial.newest();
         let next = trial.job.processes[pids[0]].caller.commit_state.decided().next();

@@ -66,7 +66,7 @@ fn a_close_that_some_survivor_has_not_called_fails_when_most_voters_restart() {
 
 /// Ranks 0, 2 and 4 of ten, three of the five voters, lose their disks while all others wait in `close`. Then all restart.
 fn lose_most_voters_in_a_close(names_store: bool) -> Trial {
-    let mut trial = job(&Vec::from_iter(0..10), 1);
+    let mut trial = job(&Vec::from_iter(0..10), 1).declaring_every_loss();
     trial.pass(ms(100));
     let survivors = [1, 3, 5, 6, 7, 8, 9];
     for pid in survivors {

@@ -22,7 +22,7 @@ fn copied(ranks: &[u32]) -> Stop {
 /// after a `transfer`. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that
 /// any caller has heard of that round.
 fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, transfer: Transfer) -> (Trial, Vec<bool>) {
-    let mut trial = job(&[0, 0, 1], 1);
+    let mut trial = job(&[0, 0, 1], 1).declaring_every_loss();
     trial.pass(ms(100));
     let round = trial.call();
     trial.pass_time(delay).unwrap();

@@ -84,7 +84,7 @@ pub(super) fn forked(stop: Option<Stop>) -> Vec<u32> {
 /// Rank 1 hangs and is replaced, and a round commits. The replacement hangs, rank 0 returns on an empty disk, and goes on
 /// with the process that hung first. Gives that rank 0 and the replacement.
 fn wake_a_predecessor(durability: Durability, phase: u64) -> (Trial, Pid, Pid) {
-    let mut trial = job_with(durability, &[0, 1], 0);
+    let mut trial = job_with(durability, &[0, 1], 0).declaring_every_loss();
     // Which of two epochs has the greater id is chance.
     trial.job.agenda.rng.seed(phase);
     trial.job.kill(0);

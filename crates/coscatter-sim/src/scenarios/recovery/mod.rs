@@ -6,6 +6,7 @@ mod closes;
 mod copies;
 mod doubts;
 mod forks;
+mod halves;
 mod leftovers;
 mod moves;
 mod newcomers;
@@ -53,6 +54,11 @@ fn job_with(durability: Durability, places: &[usize], seed_machine: usize) -> Tr
 }
 
 impl Trial {
+    pub(super) fn declaring_every_loss(mut self) -> Trial {
+        self.job.declares_every_loss = true;
+        self
+    }
+
     pub(super) fn pass(&mut self, time: Duration) {
         let end = self.now() + time;
         self.until("time to pass", |job| job.agenda.now >= end).unwrap();
@@ -267,7 +273,7 @@ fn a_death_is_heard_with_time_to_spare_also_if_it_parts_the_leader_from_the_tree
 
 /// Two of three voters are cut off and replaced. They fail rounds up to 5, while the job's callers sleep.
 fn leave_a_replaced_majority_ahead() -> Trial {
-    let mut trial = job(&[0, 1, 2], 2);
+    let mut trial = job(&[0, 1, 2], 2).declaring_every_loss();
     trial.sever(&[0, 1], &[2, 3, 4]);
     let members = [trial.start_afresh(0, 3), trial.start_afresh(1, 4), 2];
     members.iter().for_each(|&pid| trial.await_join(pid));
@@ -345,7 +351,7 @@ fn a_job_goes_on_when_the_only_disk_that_saved_a_run_of_vetoes_is_lost() {
 #[test]
 fn an_epoch_config_made_with_a_replaced_process_and_never_begun_does_not_undo_its_successors_commits() {
     for phase in 0..12 {
-        let mut trial = job(&[0, 1], 0);
+        let mut trial = job(&[0, 1], 0).declaring_every_loss();
         // Which of two epochs has the greater id is chance, so each run has another rank 0.
         trial.pass(ms(50 * phase));
         trial.job.kill(0);

@@ -50,7 +50,7 @@ fn start_with_an_overruled_commit(
     past: Past,
     more: usize,
 ) -> (Trial, Option<(Round, Outcome)>) {
-    let mut trial = job(places, 0);
+    let mut trial = job(places, 0).declaring_every_loss();
     let is_first = |rank: usize| places[rank] == 0;
     for (rank, image) in trial.power_off().into_iter().enumerate() {
         let image = match past {

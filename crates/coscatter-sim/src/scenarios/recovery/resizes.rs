@@ -170,7 +170,7 @@ fn deal(seed: u64) -> Result<Vec<End>> {
     let mut ends = Vec::new();
     for launch in 0..=12 {
         let (mut places, mut may_resize) =
-            (cluster.draw_places(if launch == 12 { MACHINES } else { 1 }), true);
+            (cluster.draw_places(if launch == 12 { MACHINES } else { 1 }), launch > 0);
         if let Some(last) = cluster.settled.as_ref().filter(|_| launch < 12 && cluster.rng.one_in(4)) {
             (places, may_resize) = (last.clone(), false);
             cluster.rng.shuffle(&mut places);

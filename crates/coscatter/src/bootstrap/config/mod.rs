@@ -96,6 +96,9 @@ pub struct Config {
     // Off, since a wrong number of ranks is more often a mistake, and a program must expect to open results that it did
     // not cut. It gains no speed. Turn it on to go on after a lost machine with no spare. See journal/resize-model.md.
     pub resize: bool,
+    /// `COSCATTER_LOST`: stores that are gone for good, as [`Stop::StoresMissing`](crate::Stop::StoresMissing) gave them.
+    /// If they are not, the job can split. Default: none.
+    pub lost: Option<coscatter_base::LostStores>,
     pub(crate) planted: Option<Bug>,
     /// What `job` is unless the user sets it. There is none once `COSCATTER_JOB` is set, perhaps to the default.
     default_job: Option<String>,
@@ -146,6 +149,7 @@ impl Default for Config {
             record: None,
             restarts: 0,
             resize: false,
+            lost: None,
             planted: None,
             default_job: Some(job),
             held_port: None,
@@ -361,6 +365,7 @@ impl fmt::Debug for Config {
             .field("deadline", &self.deadline)
             .field("record", &self.record)
             .field("resize", &self.resize)
+            .field("lost", &self.lost)
             .finish_non_exhaustive()
     }
 }

@@ -44,6 +44,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_RESIZE", |config, text| {
         choice(text, &[("yes", true), ("no", false)]).map(|it| config.resize = it)
     }),
+    ("COSCATTER_LOST", |config, text| text.parse().map(|stores| config.lost = Some(stores))),
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),
 ];

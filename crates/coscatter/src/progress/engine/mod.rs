@@ -68,7 +68,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     fork::count_forks();
     let key = config.key.clone().unwrap_or_else(Key::random);
     let is_stored = settings.job_config.durability == Durability::Stored;
-    let (names_store, may_resize) = (config.names_store(), config.resize);
+    let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
     let mut held_seeds = HeldSeeds::default();
     // Seeds that are free are held while the store opens. A predecessor's are free once its lock is ours.
     let (folder, opened, found, beside) = if is_stored {
@@ -122,7 +122,8 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             if may_resize {
                 node.allow_resize();
             }
-            node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
+            lost.into_iter().for_each(|stores| node.declare_lost(stores));
+            beside.into_iter().for_each(|it| node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(it))));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;
             *shared.progress_lock.lock() = Some(engine);

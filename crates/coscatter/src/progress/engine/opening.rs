@@ -25,7 +25,7 @@ pub(super) struct Opened {
     pub folder: StoreFolder,
     pub store: Store,
     pub found: Found,
-    pub beside: Vec<OtherStore>,
+    pub beside: Option<Vec<OtherStore>>,
 }
 
 /// `seeds` gets those that no stand-in has taken over.
@@ -108,7 +108,7 @@ fn open_here(config: &Config, key: &Key, joining: &Joining) -> Result<Box<Opened
                     other.display()
                 );
             }
-            let beside = store.look_beside();
+            let beside = store.has_neighbours().then(|| store.look_beside());
             return Ok(Box::new(Opened { folder, beside, store, found }));
         }
     }

@@ -126,6 +126,23 @@ impl Job {
         self.join(ranks, true);
     }
 
+    /// The same for ranks that must first stop for stores that are missing, which are then declared lost.
+    #[track_caller]
+    pub fn restart_declaring(&mut self, ranks: &[usize]) {
+        ranks.iter().for_each(|&rank| self.spawn(rank));
+        self.declare_lost(ranks);
+        self.restart(ranks);
+    }
+
+    /// Ends these ranks, which have stopped, and sets what their error says to.
+    #[track_caller]
+    pub fn declare_lost(&mut self, ranks: &[usize]) {
+        let got = format!("{:?}", self.agreed(ranks));
+        let (_, rest) = got.split_once("COSCATTER_LOST=").unwrap_or_else(|| panic!("they got {got}"));
+        self.set("COSCATTER_LOST", rest.split('.').next().unwrap().into());
+        self.kill(ranks);
+    }
+
     /// Kills the ranks all at once.
     pub fn kill(&mut self, ranks: &[usize]) {
         ranks.iter().for_each(|&rank| kill_process(self.pid(rank), Signal::KILL).unwrap());

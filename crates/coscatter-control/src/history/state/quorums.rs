@@ -1,0 +1,152 @@
+//! Which start may go on without some of the job's stores: intersecting quorums, with joint consensus as in Raft.
+//!
+//! A store that a start lacks may only be cut off, and the rest of the job may be starting with it. So a start needs a
+//! *quorum* of the last voters' stores, and saves its promise and its epoch in all that it holds. Until that epoch has
+//! begun, some of them may lack it. So whoever adopts it before then needs the earlier quorums too. A log that has handed
+//! over may have a successor which runs without any store of this start, so that one's quorum is needed as well.
+//!
+//! Only an operator's declaration stands in for a store. It names one epoch.
+//!
+//! Invariant: unless a declaration is false, of two starts that hold no store in common at most one goes on.
+//! journal/two-halves.md has the rules that fail.
+
+use super::ancestry::Account;
+use super::{Epoch, Fence, Memory, Permission, Quorum, RecoveryState};
+use coscatter_base::{EpochId, LostStores, MemberInfo, Rank, Round, Stop};
+use std::collections::BTreeSet;
+
+impl Epoch {
+    /// Its voters' stores.
+    pub fn quorum(&self) -> Quorum {
+        Quorum { number: self.number, stores: self.voters.iter().map(|(_, store)| *store).collect() }
+    }
+
+    /// The least number that a store has promised, if its vote can count towards adopting this epoch.
+    pub fn first_quorum_number(&self) -> u64 {
+        self.joint.first().map_or(self.number, |quorum| quorum.number)
+    }
+}
+
+impl Quorum {
+    /// Whether `found` are most of its stores, or the half without the last. No two such sets are apart.
+    ///
+    /// Of four voters on three hosts, the last is on the host that has two. So the job can do without any one host.
+    fn is_met_by(&self, found: &[u64]) -> bool {
+        let lacks_last = self.stores.last().is_some_and(|last| !found.contains(last));
+        2 * found.len() + usize::from(lacks_last) > self.stores.len()
+    }
+}
+
+impl RecoveryState {
+    /// The recovery state of a rank that was started with this `COSCATTER_LOST`.
+    pub fn declaring(mut self, lost: impl IntoIterator<Item = LostStores>) -> RecoveryState {
+        self.permissions.extend(lost.into_iter().map(Permission::DoWithout));
+        self
+    }
+
+    /// The recovery state of a store that has promised these epochs, to which its log may hand over.
+    pub fn expecting(mut self, successors: &[(EpochId, Quorum)]) -> RecoveryState {
+        self.branches.iter_mut().for_each(|it| it.successors = successors.to_vec());
+        self
+    }
+
+    /// The quorums that it takes to go on from `old`, each with those of its stores that these `holders` have.
+    fn quorums(&self, old: &Epoch, memory: &Memory, holders: &[MemberInfo]) -> Vec<(Quorum, Vec<u64>)> {
+        let among = |quorum: Quorum, ranks: Vec<Rank>| {
+            let held =
+                BTreeSet::from_iter(ranks.iter().filter_map(|it| Some(holders.get(it.index())?.store)));
+            let found = quorum.stores.iter().copied().filter(|it| held.contains(it)).collect();
+            (quorum, found)
+        };
+        let originals = |number| self.ranks(|it| it.promised >= number && it.origin.fence != Fence::Copied);
+        let promised = |quorum: &Quorum| among(quorum.clone(), originals(quorum.number));
+        let (lost, mut voters) = (self.lost_voters(old, memory, holders), originals(0));
+        voters.retain(|&it| old.has_voter(it) && !lost.contains(&it));
+        let named = memory.tail.commit_state.successor().or(memory.heard.successor());
+        let successor = self.branches.iter().flat_map(|it| &it.successors).find(|(id, _)| Some(*id) == named);
+        let all = old.joint.iter().map(promised).chain([among(old.quorum(), voters)]);
+        all.chain(successor.map(|(_, quorum)| promised(quorum))).collect()
+    }
+
+    /// Fails unless a resize has most stores of each of those quorums. No declaration helps it.
+    pub(super) fn demand_majorities(
+        &self,
+        old: &Epoch,
+        memory: &Memory,
+        holders: &[MemberInfo],
+    ) -> Result<(), Stop> {
+        let mut quorums = self.quorums(old, memory, holders).into_iter();
+        quorums
+            .find(|(quorum, found)| 2 * found.len() <= quorum.stores.len())
+            .map_or(Ok(()), |it| Err(no_majority(it)))
+    }
+
+    /// The quorums that the epoch after `old` depends on until it has begun, without the stores that are declared lost.
+    pub(super) fn demand_quorums(
+        &self,
+        old: &Epoch,
+        memory: &Memory,
+        holders: &[MemberInfo],
+    ) -> Result<Vec<Quorum>, Stop> {
+        let demand = |(quorum, found): (Quorum, Vec<u64>)| {
+            if quorum.is_met_by(&found) {
+                return Ok(quorum);
+            }
+            match self.missing_stores(holders) {
+                None => Err(no_majority((quorum, found))),
+                Some(stores) => {
+                    self.demand_declared(stores, None).map(|()| Quorum { stores: found, ..quorum })
+                }
+            }
+        };
+        let quorums = self.quorums(old, memory, holders).into_iter().map(demand);
+        quorums.filter(|it| !it.as_ref().is_ok_and(|it| it.stores.is_empty())).collect()
+    }
+
+    /// No store of these ranks has some block of `round`. Fails if one that they lack may have it.
+    pub fn demand_holders(&self, member_infos: &[MemberInfo], round: Round) -> Result<(), Stop> {
+        self.missing_stores(member_infos).map_or(Ok(()), |stores| self.demand_declared(stores, Some(round)))
+    }
+
+    fn demand_declared(&self, stores: LostStores, blocks_of: Option<Round>) -> Result<(), Stop> {
+        match self
+            .permissions
+            .iter()
+            .any(|it| matches!(it, Permission::DoWithout(lost) if lost.covers(&stores)))
+        {
+            true => Ok(()),
+            false => Err(Stop::StoresMissing { stores, blocks_of }),
+        }
+    }
+
+    /// The ranks that do not have the very stores which they had in the last epoch, if there are any.
+    fn missing_stores(&self, holders: &[MemberInfo]) -> Option<LostStores> {
+        let (old, branch) = self.choose()?;
+        // A process that runs may not have heard yet of an epoch that it has promised.
+        let is_current = |it: &Account| it.has(old) || (it.running.is_some() && it.may_have_founded(old));
+        let others = self.ranks(|it| !is_current(it) || it.origin.fence == Fence::Copied);
+        let all = others.into_iter().chain(self.lost_voters(old, &branch.memory, holders));
+        let ranks = Vec::from_iter(BTreeSet::from_iter(all.filter(|rank| rank.0 < old.size)));
+        (!ranks.is_empty()).then_some(LostStores { ranks, epoch: old.id })
+    }
+}
+
+fn no_majority((quorum, found): (Quorum, Vec<u64>)) -> Stop {
+    Stop::NoMajority { found: found.len() as u32, voters: quorum.stores.len() as u32 }
+}
+
+#[test]
+fn the_voters_that_are_left_when_any_one_of_three_or_more_hosts_is_lost_are_a_quorum() {
+    for hosts in 3..=6 {
+        for shape in 0..4_usize.pow(hosts) {
+            let ranks = |host| vec![host; 1 + shape / 4_usize.pow(host) % 4];
+            let places = Vec::from_iter((0..hosts).flat_map(ranks));
+            let voters = coscatter_base::Topology::new(&places).voters();
+            let quorum = Quorum { number: 1, stores: voters.iter().map(|it| it.0.into()).collect() };
+            for lost in 0..hosts {
+                let left = quorum.stores.iter().copied().filter(|&it| places[it as usize] != lost);
+                assert!(quorum.is_met_by(&Vec::from_iter(left)), "{places:?} without {lost}");
+            }
+        }
+    }
+}

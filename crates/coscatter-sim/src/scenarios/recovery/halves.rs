@@ -1,0 +1,114 @@
+//! Starts that lack some of the job's stores, which may only be cut off, or lie on other machines.
+
+use super::*;
+use crate::disk::Image;
+use coscatter_base::LostStores;
+
+fn empty(id: u64) -> Image {
+    Image { id, ..Image::default() }
+}
+
+#[track_caller]
+fn missing(stop: Option<Stop>, ranks: &[u32]) -> LostStores {
+    let Some(Stop::StoresMissing { stores, .. }) = stop else {
+        panic!("it has not stopped for stores: {stop:?}")
+    };
+    assert_eq!(Vec::from_iter(stores.ranks.iter().map(|it| it.0)), ranks);
+    stores
+}
+
+#[test]
+fn of_two_hosts_that_each_replace_the_other_only_the_first_goes_on_unless_that_is_declared_lost() {
+    let mut trial = job(&[0, 0, 1, 1], 0);
+    let stores = trial.power_off();
+    let second = [&[empty(1), empty(2)], &stores[2..]].concat();
+    let lost = missing(Some(trial.refuse(&second)), &[0, 1]);
+    // A declaration of other stores is none of these.
+    trial.job.declared = Some(LostStores { ranks: vec![Rank(1), Rank(2)], ..lost.clone() });
+    missing(Some(trial.refuse(&second)), &[0, 1]);
+
+    trial.job.declared = Some(lost);
+    (0..2).for_each(|rank| trial.job.lose_disk(Rank(rank), false));
+    let pids = trial.start_all_on(&second);
+    trial.commit_among(&pids);
+    // The setting is still there, and has been used up.
+    let stores = trial.power_off();
+    missing(Some(trial.refuse(&[&[empty(3), empty(4)], &stores[2..]].concat())), &[0, 1]);
+    (2..4).for_each(|rank| trial.job.lose_disk(Rank(rank), false));
+    let pids = trial.start_all_on(&[&stores[..2], &[empty(5), empty(6)]].concat());
+    trial.commit_among(&pids);
+}
+
+#[test]
+fn a_survivor_does_not_vouch_for_most_voters_that_nobody_has_declared_lost_and_waits() {
+    let mut trial = job(&[0, 1, 2], 2);
+    trial.pass(ms(100));
+    trial.sever(&[0, 1], &[2, 3, 4]);
+    let newcomers = [trial.start_afresh(0, 3), trial.start_afresh(1, 4)];
+    trial.pass(ms(20_000));
+    for pid in newcomers {
+        missing(trial.stop_of(pid), &[0, 1]);
+        assert!(trial.job.processes[pid].disk.image.saved.is_none());
+    }
+    assert_eq!(trial.stop_of(2), None);
+}
+
+#[test]
+fn a_start_on_the_old_stores_of_two_replaced_partners_stops_and_the_job_resumes_on_the_new_ones() {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0);
+    let old = [1, 2].map(|pid| {
+        trial.job.kill(pid);
+        trial.start_afresh(pid as u32, pid);
+        trial.commit_among(&trial.newest());
+        trial.job.processes[pid].disk.image.clone()
+    });
+    let stores = trial.power_off();
+    missing(Some(trial.refuse(&[&stores[..1], &old, &stores[3..]].concat())), &[1, 2]);
+    let pids = trial.start_all_on(&stores);
+    trial.commit_among(&pids);
+}
+
+#[test]
+fn a_running_log_hands_over_to_no_epoch_without_both_holders_of_a_block_until_they_are_declared_lost() {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0);
+    (1..3).for_each(|pid| trial.job.kill(pid));
+    let newcomers = [1, 2].map(|rank| trial.start_afresh(rank, rank as usize));
+    trial.pass(ms(20_000));
+    trial.job.declared = newcomers.map(|pid| missing(trial.stop_of(pid), &[1, 2])).into_iter().next();
+    newcomers.into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    // The job knows that block to be lost, so it needs no word on the next host.
+    trial.job.kill(4);
+    let next = trial.start_afresh(4, 4);
+    trial.await_join(next);
+}
+
+#[test]
+fn a_log_that_has_handed_over_is_not_adopted_without_most_voters_of_its_successor() {
+    let names_successor = |image: &Image| {
+        let saved = image.saved.as_ref().unwrap();
+        let (memory, _) =
+            coscatter_base::codec::decode_prefix::<coscatter_control::history::state::Memory>(saved).unwrap();
+        memory.tail.commit_state.successor().is_some()
+    };
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(100));
+    trial.job.kill(1);
+    trial.start_afresh(1, 3);
+    trial.step_until(|job| names_successor(&job.processes[2].disk.image));
+    // Rank 0 and the new rank 1 may have begun that epoch, and are most of its voters.
+    let stores = [empty(1), trial.job.processes[1].disk.image.clone(), trial.power_off().remove(2)];
+    missing(Some(trial.refuse(&stores)), &[0]);
+}
+
+#[test]
+fn a_store_that_has_only_promised_for_another_start_can_join_a_restored_job() {
+    let mut trial = job(&[0, 1, 2], 0);
+    let restored = Vec::from_iter(trial.power_off().iter().map(|it| it.restored(1)));
+    let pids = trial.start_all_on(&[1, 2, 3].map(empty));
+    trial.step_until(|job| job.processes[pids[2]].disk.image.saved.is_some());
+    let promised = trial.power_off().remove(2);
+    trial.job.lose_disk(Rank(2), false);
+    let pids = trial.start_all_on(&[&restored[..2], &[promised]].concat());
+    trial.commit_among(&pids);
+}
