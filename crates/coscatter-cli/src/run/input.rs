@@ -112,7 +112,7 @@ impl Feeder {
             let piece = &mut piece[..PIPE_BUF.min((self.kept_bytes - at) as usize)];
             self.kept.as_ref()?.read_exact_at(piece, at).ok()?;
             retry_on_intr(|| rustix::io::write(pipe, piece)).ok()?;
-            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
+            self.wait_until_read(pipe)?;
         }
         loop {
             self.wait(PollFd::from_borrowed_fd(stdin(), PollFlags::IN))?;
@@ -120,7 +120,7 @@ impl Feeder {
                 Err(Errno::AGAIN | Errno::INTR) => continue,
                 copied => copied.ok().filter(|&length| length > 0)?,
             };
-            let goes_on = self.wait(PollFd::new(pipe, PollFlags::OUT));
+            let goes_on = self.wait_until_read(pipe);
             let length = length.checked_sub(ioctl_fionread(pipe).ok()? as usize).filter(|&read| read > 0)?;
             let length = retry_on_intr(|| rustix::io::read(stdin(), &mut piece[..length])).ok()?;
             if !self.is_kept.load(Ordering::SeqCst) || self.keep(&piece[..length]).is_none() {
@@ -149,17 +149,35 @@ impl Feeder {
         (self.kept_bytes <= MAX_KEPT_BYTES).then_some(())
     }
 
+    fn wait_until_read(&mut self, pipe: &PipeWriter) -> Option<()> {
+        loop {
+            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
+            if ioctl_fionread(pipe).ok()? == 0 {
+                return Some(());
+            }
+            // Its reader has enlarged it. It can't shrink while the piece fills several buffers.
+            if fcntl_setpipe_size(pipe, PIPE_BUF).is_err() {
+                self.check_same_start()?;
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+
+    fn check_same_start(&mut self) -> Option<()> {
+        match self.inbox.try_recv() {
+            Err(TryRecvError::Empty) => Some(()),
+            next => {
+                self.next = next.ok();
+                None
+            }
+        }
+    }
+
     /// Gives nothing if the pipe has lost its reader, or the rank has been started again, or the job is over.
     fn wait(&mut self, fd: PollFd<'_>) -> Option<()> {
         let mut polled = [fd];
         while retry_on_intr(|| poll(&mut polled, Some(&LOOK_GAP))).ok()? == 0 {
-            match self.inbox.try_recv() {
-                Err(TryRecvError::Empty) => {}
-                next => {
-                    self.next = next.ok();
-                    return None;
-                }
-            }
+            self.check_same_start()?;
         }
         (!polled[0].revents().contains(PollFlags::ERR)).then_some(())
     }
