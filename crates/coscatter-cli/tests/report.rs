@@ -5,7 +5,7 @@ mod common;
 use common::bench::{Outcome, bench};
 use common::{COSCATTER, Job};
 use coscatter::Stats;
-use coscatter::observe::Line;
+use coscatter::observe::{Line, Place};
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -100,6 +100,7 @@ fn a_page_of_2048_ranks_stays_small_and_fetches_nothing_whatever_the_hosts_are_c
     let text = fs::read_to_string(&files(folder.path())[0]).unwrap();
     let lines: Vec<Line> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let (Line::Place(mut place), Line::Committed(part)) = (lines[0].clone(), &lines[3]) else { panic!() };
+    place.history ^= 1;
     for rank in 0..2048 {
         (place.rank.0, place.size, place.host, place.hosts) = (rank, 2048, rank / 2, 1024);
         place.host_name = "<script src='http://x'>".into();
@@ -124,6 +125,7 @@ fn page_with_odd_host(odd: impl Fn(&mut Stats)) -> String {
         panic!()
     };
     let ms = Duration::from_millis;
+    place.history ^= 1;
     for rank in 0..2000 {
         (place.rank.0, place.size, place.host, place.hosts) = (rank, 2000, rank / 2, 1000);
         place.host_name = format!("n{}", place.host);
@@ -278,6 +280,42 @@ fn the_earlier_launches_of_a_job_are_shown_though_each_had_another_key() {
         page.split_once(" rounds committed").unwrap().0.rsplit([' ', '>']).next().unwrap().to_owned()
     };
     assert_eq!(counted(&page(folder.path(), &[])), counted(&whole));
+}
+
+/// Adds a later launch of the recorded job, which makes no round.
+fn resume(folder: &Path, change: impl Fn(&mut Place)) {
+    for file in files(folder) {
+        let text = fs::read_to_string(&file).unwrap();
+        let Line::Place(mut place) = serde_json::from_str(text.lines().next().unwrap()).unwrap() else {
+            panic!()
+        };
+        change(&mut place);
+        let name = format!("later.{}.{}.jsonl", place.rank, u64::MAX);
+        fs::write(folder.join(name), serde_json::to_string(&Line::Place(place)).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_round_is_blamed_on_the_machine_that_ran_it_and_not_on_its_successor() {
+    let (folder, _) = record("-n 3 --hosts 3", "", STORM);
+    let said = || String::from_utf8(report(folder.path(), &["--trace", "trace.json"]).stdout).unwrap();
+    let before = said();
+    assert!(before.contains("the slowest: host"), "{before}");
+    resume(folder.path(), |place| place.host_name = format!("spare{}", place.host));
+    assert_eq!(said(), before);
+    assert!(!page(folder.path(), &[]).contains("(spare"));
+    let trace: Value = serde_json::from_slice(&fs::read(folder.path().join("trace.json")).unwrap()).unwrap();
+    let events = trace["traceEvents"].as_array().unwrap();
+    let spare = events.iter().find(|event| event["args"]["name"] == "spare0").unwrap();
+    assert!(events.iter().all(|event| event["ph"] != "X" || event["pid"] != spare["pid"]));
+}
+
+#[test]
+fn the_rounds_before_a_resize_are_shown_as_they_were() {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    let before = page(folder.path(), &[]);
+    resume(folder.path(), |place| place.size = 3);
+    assert!(page(folder.path(), &[]) == before);
 }
 
 #[test]

@@ -81,7 +81,7 @@ pub fn step_times(run: &Run, series: &Series) -> String {
             below += time;
             hint += &format!("\n{name}: {}", seconds(time));
         }
-        hint.extend(step.straggler().map(|it| format!("\n{} {}", run.host_name(it.host), verdict(&it))));
+        hint.extend(step.straggler().map(|it| format!("\n{} {}", step.host_name(it.host), verdict(&it))));
         hint.extend(floor.map(|floor| format!("\nfloor: {}", seconds(floor))));
         plot.hint_column(column, &hint);
     }
@@ -112,10 +112,10 @@ fn draw_loads(mut plot: Plot, loads: &[Load], name: &str) -> String {
     plot.finish(name)
 }
 
-pub fn links_of_step(run: &Run, series: &Series, step: &Step) -> String {
+pub fn links_of_step(series: &Series, step: &Step) -> String {
     let unplanned = step.unplanned_bytes(series.kind);
     let hosts: Vec<usize> = (0..step.links.len()).collect();
-    let name = |host: usize| run.host_name(host);
+    let name = |host: usize| step.host_name(host);
     let load = |hosts: &[usize]| Load {
         name: match hosts {
             [first, .., last] => format!("the busiest of {} to {}", name(*first), name(*last)),

@@ -56,7 +56,7 @@ pub fn write(args: &Args) -> Result<ExitCode> {
     if let Some(step) = run.series.first().map(Series::slowest)
         && let Some(last) = step.straggler()
     {
-        say(format!("round {}, the slowest: {} {}", step.round, run.host_name(last.host), verdict(&last)))?;
+        say(format!("round {}, the slowest: {} {}", step.round, step.host_name(last.host), verdict(&last)))?;
     }
     say(format!("page: {}", args.output.display()))?;
     if let Some(path) = &args.trace {

@@ -72,7 +72,7 @@ fn notes(run: &Run) -> String {
         ("Further moves between hosts", run.moves.len().saturating_sub(FAILURES_SHOWN)),
         (
             "Rounds drawn without some ranks, whose lines are missing",
-            steps().filter(|it| it.ranks < run.place.size).count(),
+            steps().filter(|it| it.ranks < it.size).count(),
         ),
         ("Lines that were cut short or damaged", run.unreadable_lines),
         ("Files of earlier jobs, not read", run.other_files),
@@ -89,7 +89,7 @@ fn article(run: &Run, series: &Series) -> String {
         figures(run, series),
         times(run, series),
         over_time(run, series),
-        links(run, series),
+        links(series),
         hot_ranges(series),
         slowest(series),
     ]
@@ -156,19 +156,19 @@ fn times(run: &Run, series: &Series) -> String {
 }
 
 /// The last host of the slowest step, and the host that was last most often.
-fn stragglers(run: &Run, series: &Series) -> String {
-    let name = |it: &Straggler| escape(&run.host_name(it.host));
-    let Some(last) = series.slowest().straggler() else { return String::new() };
-    let mut words = format!("<b>Last was {}: it {}</b> ({}). ", name(&last), verdict(&last), evidence(&last));
+fn stragglers(series: &Series) -> String {
+    let named = |step: &Step| step.straggler().map(|it| (escape(&step.host_name(it.host)), it));
+    let Some((name, last)) = named(series.slowest()) else { return String::new() };
+    let mut words = format!("<b>Last was {name}: it {}</b> ({}). ", verdict(&last), evidence(&last));
     if last.limit == Limit::Link && !last.receiving {
         words += "A link also counts as full while it waits for a slow receiver, whose row is then even and pale to the end. ";
     }
-    let mut all: Vec<Straggler> = series.steps.iter().filter_map(Step::straggler).collect();
-    all.sort_by_key(|it| (it.host, it.limit as u8));
-    let alike = all.chunk_by(|a, b| (a.host, a.limit) == (b.host, b.limit));
-    if let Some(same @ [it, _, ..]) = alike.max_by_key(|same| same.len()) {
-        let late = seconds(median(same.iter().map(|it| it.late_seconds)).unwrap_or(0.0));
-        let (name, limit, steps) = (name(it), limit(it.limit), some(series.steps.len(), "step"));
+    let mut all: Vec<(String, Straggler)> = series.steps.iter().filter_map(named).collect();
+    all.sort_by_cached_key(|(name, it)| (it.host, name.clone(), it.limit as u8));
+    let alike = all.chunk_by(|a, b| (&a.0, a.1.limit) == (&b.0, b.1.limit));
+    if let Some(same @ [(name, it), _, ..]) = alike.max_by_key(|same| same.len()) {
+        let late = seconds(median(same.iter().map(|(_, it)| it.late_seconds)).unwrap_or(0.0));
+        let (limit, steps) = (limit(it.limit), some(series.steps.len(), "step"));
         words +=
             &format!("In {} of {steps} the last was {name}, {limit}, by a median of {late}. ", same.len());
     }
@@ -185,7 +185,7 @@ fn over_time(run: &Run, series: &Series) -> String {
     let words = format!(
         "Round {}, the slowest. {}A step ends when its last link does, so each should be busy throughout.{sharing}",
         series.slowest().round,
-        stragglers(run, series)
+        stragglers(series)
     );
     let pair = |chart: &dyn Fn(usize) -> String| {
         let figure =
@@ -206,9 +206,9 @@ fn over_time(run: &Run, series: &Series) -> String {
     section("Traffic over time", &words, &body.concat())
 }
 
-fn links(run: &Run, series: &Series) -> String {
+fn links(series: &Series) -> String {
     let (heading, step) = ("The load on each link", series.hottest());
-    if run.place.hosts == 1 {
+    if step.links.len() == 1 {
         return section(heading, "All ranks are on one host, so no link carries anything.", "");
     }
     let total = |of: fn(&Step) -> f64| count(series.steps.iter().map(of).sum());
@@ -226,7 +226,7 @@ fn links(run: &Run, series: &Series) -> String {
          <figure><figcaption>The busiest link of every step</figcaption>{}</figure></div>",
         legend(&keys[..1 + usize::from(is_sampled(series))]),
         step.round,
-        charts::links_of_step(run, series, step),
+        charts::links_of_step(series, step),
         charts::busiest_links(series)
     );
     section(heading, &words, &body)

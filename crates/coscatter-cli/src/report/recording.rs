@@ -163,7 +163,7 @@ fn commits(path: &Path) -> Option<(u32, Commits)> {
     found
 }
 
-/// Each with its job's size, which never changes.
+/// Each with 0, or if it has no name, with its job's size: nothing else tells such jobs apart.
 fn histories(path: &Path) -> std::io::Result<BTreeSet<(u64, u32)>> {
     let mut histories = BTreeSet::new();
     for bytes in BufReader::new(File::open(path)?).split(b'\n') {
@@ -171,7 +171,7 @@ fn histories(path: &Path) -> std::io::Result<BTreeSet<(u64, u32)>> {
         if bytes.starts_with(b"{\"place\"")
             && let Ok(Line::Place(place)) = serde_json::from_slice(&bytes)
         {
-            histories.insert((place.history, place.size));
+            histories.insert((place.history, if place.history == 0 { place.size } else { 0 }));
         }
     }
     Ok(histories)

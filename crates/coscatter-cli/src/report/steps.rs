@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use coscatter::observe::{Committed, Finish, Line, Place, Straggler};
 use coscatter::{Estimates, HotRange, Op, Stats, Type};
 use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
 
 /// More kinds of round than this are counted, but not drawn.
 const MAX_SERIES: usize = 6;
@@ -13,9 +14,8 @@ const LEAST_WEIGHT: f64 = 0.01;
 
 /// All that the page shows.
 pub struct Run {
-    /// That of any one rank.
+    /// That of any one rank, in the latest launch that is shown.
     pub place: Place,
-    host_names: BTreeMap<u32, String>,
     /// The heaviest first.
     pub series: Vec<Series>,
     pub committed: usize,
@@ -84,6 +84,9 @@ pub struct Step {
     ended_micros: u64,
     /// The number of ranks whose lines were found.
     pub ranks: u32,
+    /// The job's size, and its hosts' names by their numbers. Both can change between steps.
+    pub size: u32,
+    host_names: Vec<Option<Rc<str>>>,
     first_started: f64,
     /// The latest of each.
     last: Moments,
@@ -105,7 +108,7 @@ pub struct Step {
 impl Run {
     pub fn read(recording: &Recording, link_mbit: Option<u32>) -> Result<Run> {
         let mut kinds: HashMap<Kind, HashMap<(u64, u64), Step>> = HashMap::new();
-        let (mut any_place, mut host_names, mut failures) = (None, BTreeMap::new(), BTreeMap::new());
+        let (mut any_place, mut host_name, mut failures) = (None, Rc::default(), BTreeMap::new());
         let (mut checkpoints, mut moves, mut last_hosts) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let unreadable_lines = recording.each(|place, line| {
@@ -113,7 +116,8 @@ impl Run {
                 Line::Committed(part) => {
                     let Committed { op, ty, cells, components, epoch, round, .. } = **part;
                     let steps = kinds.entry(Kind { op, ty, cells, components }).or_default();
-                    steps.entry((epoch, round.0)).or_default().add(place, part);
+                    steps.entry((epoch, round.0)).or_default().add(place, &host_name, part);
+                    any_place = Some(place.clone());
                 }
                 Line::Failed { round, fault } => _ = failures.insert(round.0, fault.clone()),
                 &Line::Checkpoint { round, bytes, seconds } => {
@@ -124,8 +128,10 @@ impl Run {
                     if let Some(left) = last_host.filter(|name| *name != place.host_name) {
                         *moves.entry([left, place.host_name.clone()]).or_default() += 1;
                     }
-                    host_names.insert(place.host, place.host_name.clone());
-                    any_place = Some(place.clone());
+                    host_name = place.host_name.as_str().into();
+                    if kinds.is_empty() {
+                        any_place = Some(place.clone());
+                    }
                 }
             }
             Ok(())
@@ -143,7 +149,6 @@ impl Run {
         add_slowest_parts(recording, &mut series)?;
         Ok(Run {
             place,
-            host_names,
             series,
             committed,
             failures,
@@ -154,12 +159,6 @@ impl Run {
             unreadable_lines,
             other_files: recording.other_files,
         })
-    }
-
-    /// With its number, by which the charts know it.
-    pub fn host_name(&self, host: usize) -> String {
-        let name = self.host_names.get(&(host as u32));
-        name.map_or(format!("host {host}"), |name| format!("host {host} ({name})"))
     }
 
     pub fn floor_seconds(&self, kind: Kind, step: &Step) -> Option<f64> {
@@ -218,12 +217,12 @@ impl Moments {
 }
 
 impl Step {
-    fn add(&mut self, place: &Place, part: &Committed) {
+    fn add(&mut self, place: &Place, host_name: &Rc<str>, part: &Committed) {
         let (stats, moments) = (&part.stats, Moments::of(&part.stats));
         if self.ranks == 0 {
             (self.round, self.epoch, self.tag, self.last) = (part.round.0, part.epoch, part.tag, moments);
         }
-        self.ranks += 1;
+        (self.ranks, self.size) = (self.ranks + 1, place.size);
         self.ended_micros = self.ended_micros.max(part.ended_micros);
         self.first_started = self.first_started.min(moments.started);
         self.last.started = self.last.started.max(moments.started);
@@ -236,6 +235,8 @@ impl Step {
         self.detours += stats.detours as f64;
 
         self.links.resize(self.links.len().max(place.hosts as usize), Link::default());
+        self.host_names.resize(self.links.len(), None);
+        self.host_names[place.host as usize] = Some(host_name.clone());
         self.finishes.resize(self.links.len(), Finish::default());
         self.finishes[place.host as usize].add(Finish::of(stats));
         let link = &mut self.links[place.host as usize];
@@ -274,6 +275,12 @@ impl Step {
     pub fn stages(&self) -> [f64; 5] {
         let Moments { started, whole, voted, decided, .. } = self.last;
         [-started, whole, voted - whole, decided - voted, started - self.first_started]
+    }
+
+    /// With its number, by which the charts know it.
+    pub fn host_name(&self, host: usize) -> String {
+        let name = self.host_names.get(host).and_then(Option::as_ref);
+        name.map_or(format!("host {host}"), |name| format!("host {host} ({name})"))
     }
 
     pub fn straggler(&self) -> Option<Straggler> {

@@ -4,6 +4,7 @@ use super::recording::Recording;
 use anyhow::Result;
 use coscatter::observe::{Committed, Line, Place};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -12,7 +13,13 @@ use std::time::Duration;
 pub fn write(recording: &Recording, path: &Path) -> Result<()> {
     let (mut file, mut separator) = (BufWriter::new(File::create(path)?), "");
     writeln!(file, "{{\"traceEvents\":[")?;
-    let mut free_at = 0;
+    let (mut free_at, mut base) = (0, 0);
+    recording.each(|place, _| {
+        base = base.max(10_u64.pow(place.size.ilog10() + 1));
+        Ok(())
+    })?;
+    // By host: the machines that have had its number, each of which is a process of its own.
+    let mut machines: BTreeMap<u32, BTreeMap<String, u64>> = BTreeMap::new();
     recording.each(|place, line| {
         let events = match line {
             Line::Place(_) => {
@@ -22,11 +29,13 @@ pub fn write(recording: &Recording, path: &Path) -> Result<()> {
             Line::Committed(part) => slices(part, &mut free_at),
             _ => Vec::new(),
         };
+        let known = machines.entry(place.host).or_default();
+        let next = 2 * base * known.len() as u64;
+        let first = *known.entry(place.host_name.clone()).or_insert(next);
         for mut event in events {
             // Perfetto prints these after the names, and sets 0 and a thread with its process's id apart.
-            let base = 10_u32.pow(place.size.ilog10() + 1);
-            event["pid"] = (base + place.host).into();
-            event["tid"] = (2 * base + place.rank.0).into();
+            event["pid"] = (first + base + u64::from(place.host)).into();
+            event["tid"] = (first + 2 * base + u64::from(place.rank.0)).into();
             write!(file, "{}{event}", std::mem::replace(&mut separator, ",\n"))?;
         }
         Ok(())

@@ -128,7 +128,8 @@ impl<'a> Traffic<'a> {
                 plot.cells(&format!("heat{}", shade(&alike[0])), [column, row], alike.len());
                 column += alike.len() as f64;
             }
-            let (ended, mut hint) = (self.seconds + finishes[host].last[way], self.run.host_name(host));
+            let (ended, mut hint) =
+                (self.seconds + finishes[host].last[way], self.series.slowest().host_name(host));
             if ended.is_finite() {
                 let at = ended / self.column_seconds();
                 plot.fill("mark", at - column / 150.0..at, row..row + 1.0);
