@@ -289,10 +289,7 @@ unsafe fn begin<T: Element>(
     let (options, out) =
         unsafe { (given.typed(item)?, Output::of(&given, item, pattern.layout(), pattern.rank())?) };
     let open = if copies {
-        let mut copy = Vec::new();
-        copy.try_reserve_exact(values.0.len()).map_err(|_| "there is no memory for a copy of its values")?;
-        copy.extend_from_slice(values.as_ref());
-        pattern.begin(op, copy, options)
+        pattern.begin_copied(op, values.as_ref(), options)
     } else {
         pattern.begin(op, values, options)
     };

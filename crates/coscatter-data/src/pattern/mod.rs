@@ -98,6 +98,11 @@ impl Pattern {
         self.order.as_ref().map_or(0, |order| order.indices)
     }
 
+    /// Whether there was no memory to make it.
+    pub fn lacks_memory(&self) -> bool {
+        matches!(self.order, Err(ExchangeError::NoMemory(_)))
+    }
+
     pub(crate) fn order(&self) -> Result<&Arc<Order>, ExchangeError> {
         self.order.as_ref().map_err(ExchangeError::clone)
     }

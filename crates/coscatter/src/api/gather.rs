@@ -65,7 +65,7 @@ impl World {
     ) -> Result<Stats> {
         let _call = crate::OneCall::enter();
         let block = padded::inside((layout, self.rank()), &options.ghosts, block);
-        let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
+        let block = &*block.map_err(|why| self.engine.requests.fail(why, options.deadline))?;
         self.expect_scatter(layout, out.len());
         let answer = input::lend_to_gather(
             (cells, options.first_index, options.skips_outside),

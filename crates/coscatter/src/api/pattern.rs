@@ -3,7 +3,7 @@
 use crate::api::input::{self, Owner};
 use crate::api::item::Item;
 use crate::api::options::Options;
-use crate::api::padded;
+use crate::api::padded::{self, NoCopy, room_for_copy};
 use crate::api::pending::{Pending, Stay};
 use crate::api::rewritten::copies_in_a_cell;
 use crate::api::scattered::Scattered;
@@ -13,6 +13,7 @@ use crate::progress::requests::RequestQueue;
 use coscatter_base::{JobConfig, Layout, Op, Rank, Stats};
 use coscatter_core::node::Call;
 use coscatter_data::combine::Element;
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -64,8 +65,15 @@ impl Pattern {
         Pattern::new(self.requests.clone(), (self.rank, self.job_config), prepared)
     }
 
-    pub(crate) fn doubled(&self) -> &Pattern {
-        self.doubled.get_or_init(|| self.with_components(self.layout().components().saturating_mul(2)))
+    /// One that there was no memory for fails its round, and is not kept.
+    fn doubled(&self) -> Cow<'_, Pattern> {
+        if let Some(kept) = self.doubled.get() {
+            return Cow::Borrowed(kept);
+        }
+        match self.with_components(self.layout().components().saturating_mul(2)) {
+            made if made.prepared.lacks_memory() => Cow::Owned(made),
+            made => Cow::Borrowed(self.doubled.get_or_init(|| made)),
+        }
     }
 
     fn expect(&self, values: usize) {
@@ -73,13 +81,12 @@ impl Pattern {
     }
 
     /// A copy of a single value for each write, since a replay reads the values in any order.
-    fn spread<T: Element>(&self, values: &[T], options: &Options<T>) -> Result<Option<Vec<T>>, &'static str> {
+    fn spread<T: Element>(&self, values: &[T], options: &Options<T>) -> Result<Option<Vec<T>>, NoCopy> {
         if !options.has_single_value || copies_in_a_cell(self.layout(), values.len()).is_none() {
             return Ok(None);
         }
-        let (mut all, count) = (Vec::new(), self.indices() * self.layout().components() as usize);
-        all.try_reserve_exact(count)
-            .map_err(|_| "there is no memory for a copy of its value for each write")?;
+        let count = self.indices() * self.layout().components() as usize;
+        let mut all = room_for_copy(count)?;
         all.extend(values.iter().cycle().take(count));
         Ok(Some(all))
     }
@@ -113,7 +120,7 @@ impl Pattern {
     ) -> Result<Scattered<T>> {
         let _call = crate::OneCall::enter();
         let spread =
-            self.spread(values, &options).map_err(|why| self.refuse_within(why, options.deadline))?;
+            self.spread(values, &options).map_err(|why| self.requests.fail(why, options.deadline))?;
         let values = spread.as_deref().unwrap_or(values);
         self.expect(values.len());
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
@@ -133,6 +140,21 @@ impl Pattern {
         self.begin_scatter(Stay::Open, op, values, options)
     }
 
+    /// [`begin`](Self::begin), with a copy of the values.
+    #[doc(hidden)] // For Fortran.
+    pub fn begin_copied<T: Element>(&self, op: Op, values: &[T], options: Options<T>) -> Result<Pending<T>> {
+        match room_for_copy(values.len()) {
+            Ok(mut copy) => {
+                copy.extend_from_slice(values);
+                self.begin(op, copy, options)
+            }
+            Err(why) => {
+                spare::make_room();
+                self.begin_call((why.into(), Stay::Open), options.deadline, None)
+            }
+        }
+    }
+
     /// [`begin`](Self::begin), with a choice of how the round counts.
     #[doc(hidden)] // For Python, which waits in steps.
     pub fn begin_scatter<T: Element>(
@@ -148,7 +170,7 @@ impl Pattern {
         let (owner, input) = match spread {
             Ok(None) => Owner::new::<u32, T>([], values, pattern.first_index()),
             Ok(Some(all)) => Owner::new::<u32, T>([], all, pattern.first_index()),
-            Err(why) => return self.begin_call((Call::refusal(why), stay), options.deadline, None),
+            Err(why) => return self.begin_call((why.into(), stay), options.deadline, None),
         };
         self.expect(input.writes().values.shape().1);
         self.begin_call((Call::Patterned { spec, pattern, input }, stay), options.deadline, Some(owner))
@@ -208,7 +230,7 @@ impl Pattern {
     ) -> Result<Stats> {
         let _call = crate::OneCall::enter();
         let block = padded::inside((self.layout(), self.rank()), &options.ghosts, block);
-        let block = &*block.map_err(|why| self.refuse_within(&why, options.deadline))?;
+        let block = &*block.map_err(|why| self.requests.fail(why, options.deadline))?;
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0, false), block, out, |input| {
@@ -262,7 +284,7 @@ impl fmt::Debug for Pattern {
 
 impl Item {
     /// The library's pattern, for the caller's pattern and these items. That for two parts is made when it is first needed.
-    pub fn flat_pattern(self, pattern: &Pattern) -> &Pattern {
-        if self.parts() == 1 { pattern } else { pattern.doubled() }
+    pub fn flat_pattern(self, pattern: &Pattern) -> Cow<'_, Pattern> {
+        if self.parts() == 1 { Cow::Borrowed(pattern) } else { pattern.doubled() }
     }
 }

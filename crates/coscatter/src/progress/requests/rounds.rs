@@ -3,7 +3,7 @@
 use super::RequestQueue;
 use crate::error::{Error, Result};
 use crate::os::spare;
-use coscatter_base::{BadInput, Fault, JobConfig, Layout, Stats};
+use coscatter_base::{JobConfig, Layout, Stats};
 use coscatter_core::node::{Answer, Call, Request};
 use coscatter_data::combine::Element;
 use std::time::Duration;
@@ -46,13 +46,19 @@ impl RequestQueue {
 
     pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
         spare::make_room();
-        match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), deadline, None) {
+        self.fail(Call::refusal(why), deadline)
+    }
+
+    /// Makes a call that can only fail its round.
+    pub fn fail(&self, call: impl Into<Call>, deadline: Option<Duration>) -> Error {
+        spare::make_room();
+        match self.call(call.into(), deadline, None) {
             Ok(answer) => self.hand_over(answer),
             Err(error) => error,
         }
     }
 
-    /// A gather's output. Without the memory for it, the round is refused.
+    /// A gather's output. Without the memory for it, the round fails.
     pub fn output<T: Element>(&self, values: usize) -> Result<Vec<T>> {
         self.output_within(values, None)
     }
@@ -60,9 +66,7 @@ impl RequestQueue {
     pub fn output_within<T: Element>(&self, values: usize, deadline: Option<Duration>) -> Result<Vec<T>> {
         let output = bytemuck::allocation::try_zeroed_vec(values);
         spare::make_room();
-        output.map_err(|()| {
-            self.refuse_within(&format!("there is no memory for the {values} values asked for"), deadline)
-        })
+        output.map_err(|()| self.fail(Call::NoMemory(values.saturating_mul(size_of::<T>())), deadline))
     }
 
     /// What a gather's caller gets for its answer.

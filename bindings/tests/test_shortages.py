@@ -1,0 +1,27 @@
+"""A call that lacks the memory to prepare its arrays fails one round as *out of memory*, and no more."""
+
+import sys
+
+import pytest
+from tools import run
+
+PROGRAM = """if True:
+    import coscatter, numpy as np, resource
+    with coscatter.join(durability="bare") as world:
+        cells = np.arange(8_000_000) % 1000
+        mesh = world.pattern(coscatter.Layout.blocks(1000, 1), cells)
+        values, usual = {values}, resource.getrlimit(resource.RLIMIT_AS)
+        used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (used + (8 << 20), usual[1]))
+        try:
+            mesh.scatter("sum", values)
+        except coscatter.RoundFailed as failure:
+            print("failed as", failure.fault)
+        resource.setrlimit(resource.RLIMIT_AS, usual)
+        assert (mesh.scatter("sum", values).local == 8000).all()
+"""
+
+
+@pytest.mark.parametrize("values", ["np.ones(len(cells), complex)", "1.0"], ids=["complex", "single"])
+def test_a_patterns_round_that_lacked_memory_commits_once_there_is_room(values):
+    assert "failed as out_of_memory" in run(sys.executable, "-c", PROGRAM.format(values=values))
