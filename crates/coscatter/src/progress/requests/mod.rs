@@ -138,9 +138,9 @@ pub(crate) struct RequestQueue {
     is_accumulating: AtomicBool,
     /// An accumulation that a panic has dropped, until it is known whether the rank outlives that panic.
     unwound: Mutex<Option<Box<dyn Send>>>,
-    /// Where the engine logs.
-    logs: tracing::Dispatch,
-    waker: Arc<mio::Waker>,
+    /// Where the engine logs, and what wakes it. That thread and descriptor go with the engine, since results keep the queue.
+    logs: tracing::dispatcher::WeakDispatch,
+    waker: Weak<mio::Waker>,
     process: u32,
     pub default_deadline: Option<Duration>,
     /// The buffers stay with the permits: malloc would keep a freed set for each thread that has read.
@@ -168,8 +168,8 @@ impl RequestQueue {
             has_messages: AtomicBool::new(false),
             is_accumulating: AtomicBool::new(false),
             unwound: Mutex::default(),
-            logs,
-            waker,
+            logs: logs.downgrade(),
+            waker: Arc::downgrade(&waker),
             process,
             default_deadline,
             wide_read,
@@ -186,7 +186,7 @@ impl RequestQueue {
 
     /// Ends the sleep of the engine's thread.
     pub fn wake_engine(&self) {
-        if let Err(error) = self.waker.wake() {
+        if let Some(Err(error)) = self.waker.upgrade().map(|waker| waker.wake()) {
             tracing::warn!("cannot wake the engine, so a call waits for its next timer: {error}");
         }
     }

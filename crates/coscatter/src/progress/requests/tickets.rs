@@ -130,11 +130,13 @@ impl RequestQueue {
         let state = self
             .state
             .wait(state, patience.saturating_sub(began.elapsed()), |state| state.is_settled(ticket));
-        if !logs::is_behind(&self.logs) || !state.is_settled(ticket) {
+        // An engine that ends flushes its own logs, and must be the one that stops their thread.
+        let is_due = state.end.is_none() && state.is_settled(ticket);
+        let Some(relay) = is_due.then(|| self.logs.upgrade()).flatten().filter(logs::is_behind) else {
             return Ok(state);
-        }
+        };
         drop(state);
-        logs::flush(&self.logs);
+        logs::flush(&relay);
         self.enter()
     }
 
