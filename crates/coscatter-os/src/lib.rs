@@ -4,6 +4,7 @@
 
 mod allowance;
 pub mod cpu;
+mod file_size;
 pub mod fork;
 pub mod memory;
 mod memory_file;
@@ -12,6 +13,7 @@ mod region;
 pub mod standard_streams;
 
 pub use allowance::Allowance;
+pub use file_size::growing_a_file;
 pub use memory::{before_unmap, expect_copies, shield_locks};
 pub use memory_file::ask_for_spare_descriptors;
 pub use region::{Access, HUGE_PAGE_BYTES, Region};

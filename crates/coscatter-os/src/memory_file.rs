@@ -5,6 +5,7 @@
 //!
 //! Invariant: the array does not change while there is such a copy, or once a forked child may share the file.
 
+use super::file_size::growing_a_file;
 use super::fork::Mark;
 use super::mman::{mmap, munmap};
 use super::region::{HUGE_PAGE_BYTES, MADV_COLLAPSE, Region};
@@ -152,7 +153,8 @@ impl MemoryFile {
             // SAFETY: the pages are ours, and are replaced at one go by others with the same contents.
             unsafe {
                 let start = pages.cast::<u8>().add(at - self.offset);
-                let written = pwrite(file, std::slice::from_raw_parts(start, bytes), in_file);
+                let written =
+                    growing_a_file(|| pwrite(file, std::slice::from_raw_parts(start, bytes), in_file));
                 (written == Ok(bytes)).then_some(())?;
                 mmap(start.cast(), bytes, READ_WRITE, flags, file, in_file).ok()?;
                 // In small pages, faulting a copy in costs as much as copying would. Where this is refused, they stay.
@@ -198,7 +200,7 @@ impl MemoryFile {
     }
 }
 
-/// Where an array begins in its file, and the size of that file's parts. Writing beyond `ulimit -f` raises a signal.
+/// Where an array begins in its file, and the size of that file's parts. None may exceed `ulimit -f`.
 fn placement(pages: *mut [u8]) -> Option<(usize, usize)> {
     let limit =
         getrlimit(Resource::Fsize).current.and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX);
@@ -249,4 +251,21 @@ fn a_new_file_stays_open_though_another_thread_has_the_list() {
     };
     // The wait has a bound, which a busy machine can make one try outlast.
     assert!((0..20).any(is_kept));
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_that_comes_before_an_array_moves_ends_no_program() {
+    // The limit is the whole process's.
+    if std::env::var_os("IS_ALONE").is_none() {
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = child.arg("that_comes_before_an_array_moves").env("IS_ALONE", "").output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+    let region = Region::anonymous(1 << 16).unwrap();
+    let pages = std::ptr::slice_from_raw_parts_mut(region.as_ptr(), 1 << 16);
+    let ((file, parts), usual) = (MemoryFile::new(pages, 0).unwrap(), getrlimit(Resource::Fsize));
+    rustix::process::setrlimit(Resource::Fsize, rustix::process::Rlimit { current: Some(0), ..usual })
+        .unwrap();
+    // SAFETY: the pages are the region's, which nobody else uses.
+    assert!(unsafe { file.take_over(&parts, pages) }.is_none());
 }

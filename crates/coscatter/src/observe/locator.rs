@@ -6,8 +6,8 @@
 use crate::bootstrap::config::{Config, ancestors_below_launcher};
 use crate::bootstrap::key::Key;
 use crate::os::close_on_fork::CloseOnFork;
-use crate::os::signals::growing_a_file;
 use coscatter_base::codec::{decode, encode};
+use coscatter_os::growing_a_file;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,10 +4,8 @@
 //! engine needs, and they are delivered when it lets go. It does not block them while it sleeps.
 
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
-use nix::sys::time::TimeSpec;
 use rustix::thread::futex;
 use std::cell::Cell;
-use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicU32;
@@ -110,20 +108,6 @@ pub(crate) fn with_signals<R>(work: impl FnOnce() -> R) -> R {
     let _resumes = OneCall { was_in_call: IS_IN_CALL.replace(false), thread: PhantomData };
     restore_if_due();
     work()
-}
-
-/// Runs `grow`, which beyond `ulimit -f` only fails: the SIGXFSZ that would end the program is discarded.
-///
-/// A look at the limit beforehand would not do, since another thread or process can lower it at any time.
-pub(crate) fn growing_a_file(grow: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let _blocked = Blocked::new();
-    grow().inspect_err(|error| {
-        if error.kind() == io::ErrorKind::FileTooLarge {
-            let (raised, at_once) = (SigSet::from(Signal::SIGXFSZ), TimeSpec::new(0, 0));
-            // SAFETY: the call only reads the two, and may be given no place for the signal's details.
-            unsafe { libc::sigtimedwait(raised.as_ref(), std::ptr::null_mut(), at_once.as_ref()) };
-        }
-    })
 }
 
 /// A lock and its condition variable, for what callers share with the engine. No handler runs while it is held.

@@ -12,7 +12,7 @@ use crate::os::heap::Reserve;
 use crate::os::logs::Logs;
 use crate::os::threads;
 use coscatter_base::{BATCH_BYTES, DiskReply, DiskRequest};
-use rustix::process::{Resource, getrlimit};
+use coscatter_os::growing_a_file;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -127,13 +127,12 @@ impl Shared {
     fn try_here(&self) -> Option<()> {
         let mut held = self.store.try_lock().ok()?;
         let store = held.as_mut().filter(|it| it.files.largest_bytes() <= LIGHT_BYTES as u64)?;
-        // A write beyond that limit raises a signal, which this thread may not have blocked.
-        getrlimit(Resource::Fsize).current.is_none().then_some(())?;
         store.check_standing().ok()?;
         // The path to a store in memory may cross a disk.
         store.folder.seems_in_place().then_some(())?;
         store.files.batch_bytes = self.batch_bytes.load(Relaxed);
-        store.carry_out(self.backlog.take_light(LIGHT_BYTES)?, &mut |reply| (self.report)(Ok(reply)));
+        let requests = self.backlog.take_light(LIGHT_BYTES)?;
+        growing_a_file(|| store.carry_out(requests, &mut |reply| (self.report)(Ok(reply))));
         Some(())
     }
 }

@@ -4,9 +4,8 @@
 
 use crate::error::Error;
 use crate::os::close_on_fork::CloseOnFork;
-use crate::os::signals::growing_a_file;
 use coscatter_base::{Incarnation, JobConfig};
-use coscatter_os::{Access, Region};
+use coscatter_os::{Access, Region, growing_a_file};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
@@ -15,9 +14,9 @@ use std::sync::{Arc, Weak};
 /// A nameless file of `bytes`. It is sealed: shrinking it would kill whoever touched its end.
 pub(super) fn sealed_file(name: &str, bytes: usize) -> io::Result<CloseOnFork> {
     let file = CloseOnFork::open(|| fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING))?;
-    growing_a_file(|| Ok(fs::ftruncate(&file, bytes as u64)?)).map_err(|error| match error.kind() {
+    growing_a_file(|| fs::ftruncate(&file, bytes as u64)).map_err(|error| match error.kind() {
         ErrorKind::FileTooLarge => io::Error::other(format!("ulimit -f allows no file of {bytes} bytes")),
-        _ => error,
+        _ => error.into(),
     })?;
     fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
     Ok(file)
