@@ -6,9 +6,9 @@ import pytest
 from tools import PROGRAMS, build, launch
 
 
-def verdicts(folder, *arguments, budget="256MiB"):
+def verdicts(folder, *arguments, budget="256MiB", within=()):
     program = build("gfortran", PROGRAMS / "helper.f90", options=("-fcheck=no-array-temps",))
-    said = launch(2, "env", "-C", folder, f"COSCATTER_BUDGET={budget}", program, *arguments)
+    said = launch(2, *within, "env", "-C", folder, f"COSCATTER_BUDGET={budget}", program, *arguments)
     return re.findall(r"right|WRONG|refused.*", said)
 
 
@@ -23,6 +23,14 @@ def test_a_round_that_a_helper_begins_with_a_component_gives_its_sum(component, 
 def test_a_freed_copy_that_was_too_large_to_keep_fails_the_round_on_all_ranks(component, n, later, tmp_path):
     first, second = verdicts(tmp_path, component, n, later, budget="16MiB")
     assert "refused" in first and "refused" in second and "bad input" in first
+
+
+def test_in_a_sandbox_an_unmapped_copy_fails_its_round_and_sound_arrays_commit(tmp_path):
+    sandbox = build("gcc", PROGRAMS / "sandbox.c")
+    first, second = verdicts(tmp_path, "mass", 9_000_000, 0, budget="16MiB", within=[sandbox])
+    assert "refused" in first and "refused" in second and "bad input" in first
+    command = [sandbox, build("gfortran", PROGRAMS / "begun.f90")]
+    assert launch(2, "env", "COSCATTER_BUDGET=16MiB", "COSCATTER_DURABILITY=bare", *command).count("passed") == 2
 
 
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="gfortran frees its copy when the helper returns")

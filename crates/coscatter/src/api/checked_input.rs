@@ -11,12 +11,14 @@ use crate::api::pending::{Pending, Stay};
 use crate::api::rewritten::Rewriting;
 use crate::api::world::World;
 use crate::error::Result;
+use crate::os::kernel_copy::KernelCopy;
 use crate::os::spare;
 use coscatter_base::{BadInput, Input, Layout, Next, Op, Writes};
 use coscatter_core::node::Call;
 use coscatter_data::combine::Element;
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use crc_fast::Digest;
+use std::io;
 use std::ops::Range;
 use std::ptr::NonNull;
 
@@ -43,7 +45,13 @@ impl World {
         let room_bytes = self.job_config.copy_bytes() / (self.job_config.keep as usize - 1);
         let input: Box<dyn Input> = match lengths {
             Ok(components) => {
-                Box::new(Checked::new(lent, (layout, components), room_bytes, self.job_config.chunk_bytes()))
+                match Checked::new(lent, (layout, components), room_bytes, self.job_config.chunk_bytes()) {
+                    Ok(checked) => Box::new(checked),
+                    Err(error) => {
+                        let call = Call::refusal(&format!("cannot open a pipe to read its arrays: {error}"));
+                        return self.begin_call((call, Stay::Open), layout.clone(), options.deadline, None);
+                    }
+                }
             }
             // The round fails before any item is read.
             Err(_) => Box::new(lent),
@@ -61,8 +69,8 @@ struct Array<T> {
     items_per_write: usize,
     /// Its capacity is that of a chunk.
     copy: Vec<T>,
-    /// Whether the kernel could read it while it was known to be valid. A sandbox may forbid that, and so does a device's memory.
-    is_probed: bool,
+    /// None if it is copied whole, while it is known to be valid.
+    reader: Option<KernelCopy>,
     /// The CRC at the `begin`, and that of this reading's chunks so far.
     due: u64,
     found: Digest,
@@ -72,19 +80,17 @@ struct Array<T> {
 unsafe impl<T: Send + Sync> Send for Array<T> {}
 
 impl<T: Copy> Array<T> {
-    fn new(original: &[T], items_per_write: usize, is_whole: bool) -> Array<T> {
-        let (original, mut probe) = (NonNull::from(original), 0_u8);
-        // SAFETY: it is still the slice, and the probe has room for a byte.
-        let (due, is_probed) = unsafe {
-            match is_whole {
-                true => (0, false),
-                false => (
-                    crc_fast::checksum(Crc64Nvme, bytes_of(original.as_ref())),
-                    copy_by_kernel(original.as_ptr().cast(), &raw mut probe, 1),
-                ),
-            }
-        };
-        Array { original, items_per_write, copy: Vec::new(), is_probed, due, found: Digest::new(Crc64Nvme) }
+    fn new(original: &[T], items_per_write: usize, is_whole: bool) -> io::Result<Array<T>> {
+        // SAFETY: indices and values have no padding.
+        let later = Some(unsafe { bytes_of(original) }).filter(|bytes| !is_whole && !bytes.is_empty());
+        Ok(Array {
+            original: NonNull::from(original),
+            items_per_write,
+            copy: Vec::new(),
+            reader: later.map(KernelCopy::for_memory).transpose()?,
+            due: crc_fast::checksum(Crc64Nvme, later.unwrap_or_default()),
+            found: Digest::new(Crc64Nvme),
+        })
     }
 
     /// Copies the items of some writes, for which there is room. False if they are no longer mapped.
@@ -95,10 +101,10 @@ impl<T: Copy> Array<T> {
         let (from, to) = (self.original.cast::<T>().as_ptr().wrapping_add(first), self.copy.as_mut_ptr());
         // SAFETY: both ranges were just checked, and any bits are an index or a value.
         unsafe {
-            if !self.is_probed {
-                to.copy_from_nonoverlapping(from, count);
-            } else if !copy_by_kernel(from.cast(), to.cast(), count * size_of::<T>()) {
-                return false;
+            match &self.reader {
+                None => to.copy_from_nonoverlapping(from, count),
+                Some(reader) if reader.copy(from.cast(), to.cast(), count * size_of::<T>()) => {}
+                Some(_) => return false,
             }
             self.copy.set_len(count);
             self.found.update(bytes_of(&self.copy));
@@ -118,17 +124,6 @@ impl<T: Copy> Array<T> {
 unsafe fn bytes_of<T>(items: &[T]) -> &[u8] {
     // SAFETY: the caller's.
     unsafe { std::slice::from_raw_parts(items.as_ptr().cast(), size_of_val(items)) }
-}
-
-/// # Safety
-/// `to` has room for so many bytes. `from` may be any address.
-unsafe fn copy_by_kernel(from: *const u8, to: *mut u8, bytes: usize) -> bool {
-    let [to, from] =
-        [to, from.cast_mut()].map(|start| libc::iovec { iov_base: start.cast(), iov_len: bytes });
-    // The process's own id names its first thread, which may have ended.
-    let thread = rustix::thread::gettid().as_raw_nonzero().get();
-    // SAFETY: the caller's.
-    unsafe { libc::process_vm_readv(thread, &to, 1, &from, 1, 0) == bytes as isize }
 }
 
 struct Checked<I, T> {
@@ -153,7 +148,7 @@ impl<I: Index, T: Element> Checked<I, T> {
         (layout, components): (&Layout, usize),
         room_bytes: usize,
         chunk_bytes: usize,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let (cells, values) = lent.slices();
         let indices = layout.dimensions();
         let (writes, write_bytes) =
@@ -161,8 +156,8 @@ impl<I: Index, T: Element> Checked<I, T> {
         let is_whole = writes <= room_bytes / write_bytes;
         let chunk_writes = if is_whole { writes } else { (room_bytes.min(chunk_bytes) / write_bytes).max(1) };
         let mut input = Checked {
-            cells: Array::new(cells, indices, is_whole),
-            values: Array::new(&values[..writes * components], components, is_whole),
+            cells: Array::new(cells, indices, is_whole)?,
+            values: Array::new(&values[..writes * components], components, is_whole)?,
             expected_values: writes * layout.components() as usize,
             first_index: lent.writes().first_index,
             writes,
@@ -178,7 +173,7 @@ impl<I: Index, T: Element> Checked<I, T> {
         } else if input.load() && is_whole {
             input.lent = None;
         }
-        input
+        Ok(input)
     }
 
     /// Takes the next chunk in hand. If it can't, it has none, and the reading's CRC is wrong or it fails again.

@@ -5,6 +5,7 @@ pub(crate) mod close_on_fork;
 pub(crate) mod floats;
 pub(crate) mod free_lists;
 pub(crate) mod heap;
+pub(crate) mod kernel_copy;
 pub(crate) mod loader;
 pub(crate) mod logs;
 pub(crate) mod signals;
