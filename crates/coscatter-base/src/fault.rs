@@ -94,6 +94,13 @@ pub enum BadInput {
 }
 
 impl BadInput {
+    /// The values of the layout cannot be numbered.
+    pub fn layout_too_large() -> BadInput {
+        let why =
+            "its block is too large: ranks times values of the largest block must stay below 99% of 2^63";
+        BadInput::Refused { why: why.into() }
+    }
+
     /// The same, if it was found in a chunk that follows so many writes.
     pub fn after(mut self, writes: usize) -> BadInput {
         if let BadInput::IndexOutOfRange { position, .. }

@@ -4,7 +4,8 @@ use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
 use crate::plan::{Exponents, Finishes, Sample, Summary};
 use coscatter_base::{
-    CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec, Topology,
+    BadInput, CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec,
+    Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -202,9 +203,10 @@ impl Report {
 
     /// What all ranks intend, or why the round can't go on. A mismatch is blamed on the minority.
     pub fn verdict(&self) -> Result<Intent, Fault> {
-        // A layout that no memory could hold is more likely one rank's mistake. Other shortages may hide their rank's call.
+        // A layout that is too large is more likely one rank's mistake. Other faults may hide their rank's call.
         let is_side_effect = |fault: &Fault| {
-            matches!(fault, Fault::OutOfMemory { bytes: u64::MAX, .. }) && self.camps.len() > 1
+            matches!(fault, Fault::BadInput { what, .. } if *what == BadInput::layout_too_large())
+                && self.camps.len() > 1
         };
         if let Some(fault) = self.fault.as_ref().filter(|fault| !is_side_effect(fault)) {
             return Err(fault.clone());

@@ -58,7 +58,7 @@ impl ExchangeError {
         match self {
             ExchangeError::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
             ExchangeError::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
-            ExchangeError::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
+            ExchangeError::TooLarge(rank) => Fault::BadInput { rank, what: BadInput::layout_too_large() },
             ExchangeError::Withdrawn => Fault::GaveUp { rank },
             ExchangeError::BadInput(what) => Fault::BadInput { rank, what },
         }

@@ -111,7 +111,7 @@ fn a_call_that_differs_from_the_others_is_named_with_its_field() {
 fn an_array_of_more_tiles_than_can_be_numbered_is_blamed_on_the_owner_of_its_largest_block() {
     let layout = Layout::ranges([0..1, 1..2, 2..3, 3..u64::MAX]).unwrap();
     let fault = fault_when_all(|world| world.scatter(&layout, Sum, &[0, u64::MAX - 1], &[1.0; 2]).err());
-    assert!(matches!(fault, Fault::OutOfMemory { rank: CULPRIT, bytes } if bytes >= 1 << 52), "{fault:?}");
+    assert_eq!(fault, Fault::BadInput { rank: CULPRIT, what: BadInput::layout_too_large() });
 }
 
 #[test]
