@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use coscatter::Key;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -20,6 +20,7 @@ pub fn write(args: &Args) -> Result<ExitCode> {
         .create_new(true)
         .mode(0o600)
         .open(&args.file)
+        .and_then(|file| file.set_permissions(Permissions::from_mode(0o600)).map(|()| file))
         .and_then(|mut file| writeln!(file, "{}", Key::new_secret()))
         .with_context(|| format!("cannot write a key to {}", args.file.display()))?;
     Ok(ExitCode::SUCCESS)

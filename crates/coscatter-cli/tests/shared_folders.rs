@@ -97,3 +97,16 @@ fn in_a_user_namespace_the_folders_of_root_are_no_strangers() {
         machine.must(OWNER, &format!("{unshare} {JOB}"));
     }
 }
+
+#[test]
+fn stores_keys_and_recordings_are_their_owners_under_a_umask_that_allows_nothing() {
+    let Some(machine) = Machine::new() else { return };
+    let (run, bench) = (
+        "COSCATTER_RECORD=home/record ./coscatter run -n 1",
+        "./coscatter bench calm --writes 100 --steps 1",
+    );
+    machine.must(OWNER, &format!("umask 777; ./coscatter key home/key && {run} -- {bench}"));
+    machine.must(OWNER, &format!("umask 777; {run} --key-file home/key --store home/job -- {bench}"));
+    let odd = "find home -type d ! -perm 700 -o -type f ! -perm 600";
+    assert_eq!(machine.must(OWNER, &format!("test -s home/job/rank-0/job && {odd}")), "");
+}

@@ -23,6 +23,8 @@ impl TemporaryStore {
             .prefix("coscatter-")
             .permissions(Permissions::from_mode(0o700))
             .tempdir()
+            // The umask may have taken the owner's rights.
+            .and_then(|it| std::fs::set_permissions(&it, Permissions::from_mode(0o700)).map(|()| it))
             .context("cannot make a temporary store; give a folder with --store")?;
         Ok(TemporaryStore(folder.keep()))
     }

@@ -17,12 +17,12 @@
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::world_id::Joining;
+use crate::os::private;
 use crate::store::{self, Place};
-use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 const AFTER_CLOSE: &str = "after-close-";
@@ -85,7 +85,7 @@ impl StoreFolder {
 
     /// Takes the room that [`StoreFolder::note_close`] needs. If there is none, that tries again.
     pub fn prepare_close(&self) {
-        let _ = self.series.as_ref().map(|it| fs::create_dir(it.spare()));
+        let _ = self.series.as_ref().map(|it| private::create_folder(it.spare()));
     }
 
     /// The job has closed. Call it before the store is removed.
@@ -95,7 +95,7 @@ impl StoreFolder {
         // If this fails, the next world finds this one's folder, which is then empty unless a rank was killed.
         let next = after_closes(&series.root, series.closes + 1);
         if renameat_with(CWD, series.spare(), CWD, &next, RenameFlags::NOREPLACE).is_ok()
-            || fs::create_dir(&next).is_ok()
+            || private::create_folder(&next).is_ok()
         {
             let _ = File::open(&series.root).and_then(|root| root.sync_all());
         }
@@ -169,7 +169,7 @@ impl Series {
             if !self.may_take(world, may_be_renamed)? {
                 return Ok(false);
             }
-            DirBuilder::new().recursive(true).mode(0o700).create(self.open())?;
+            private::create_folders(self.open())?;
             match symlink(&file, self.link(self.closes)) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 // A world that has stored nothing here must not come back for what this one stores.
@@ -328,8 +328,8 @@ fn folders_between(top: &Path, inner: &Path) -> Vec<String> {
 
 /// Makes an empty file, unless there is one. A close must be noted also with no descriptor to spare.
 fn make_file(file: &Path) {
-    if standard_streams::avoid(|| File::create_new(file)).is_err() {
-        let _ = mknodat(CWD, file, FileType::RegularFile, Mode::from_raw_mode(0o666), 0);
+    if private::create_file(file).is_err() {
+        let _ = mknodat(CWD, file, FileType::RegularFile, Mode::from_raw_mode(0o600), 0);
     }
 }
 

@@ -3,11 +3,10 @@
 use super::line::Line;
 use crate::error::Result;
 use crate::os::logs::{self, Logs};
+use crate::os::private;
 use crate::os::threads;
-use coscatter_os::standard_streams;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -93,10 +92,8 @@ impl Shared {
     }
 
     fn write_to(&self, path: &Path, spared_bytes: u64) -> io::Result<()> {
-        path.parent().map(|it| fs::DirBuilder::new().recursive(true).mode(0o700).create(it)).transpose()?;
-        let mut file = BufWriter::new(standard_streams::avoid(|| {
-            File::options().write(true).create_new(true).mode(0o600).open(path)
-        })?);
+        path.parent().map(private::create_folders).transpose()?;
+        let mut file = BufWriter::new(private::create_file(path)?);
         loop {
             let mut queue = self.wait(PERIOD, |queue| queue.is_closed || queue.bytes > BATCH_BYTES);
             let (lines, is_last) = (std::mem::take(&mut queue.lines), queue.is_closed);
@@ -152,7 +149,7 @@ mod tests {
             let (shared, path) = (Shared::default(), folder.path().join(spared_bytes.to_string()));
             *shared.lock() = Queue { lines: vec![line()], is_closed: true, ..Queue::default() };
             assert_eq!(shared.write_to(&path, spared_bytes).is_ok(), spared_bytes == 0);
-            assert_eq!(fs::read_to_string(path).unwrap(), expected);
+            assert_eq!(std::fs::read_to_string(path).unwrap(), expected);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::names::StateName;
 use super::path::{is_mine, is_strangers};
+use crate::os::private;
 use crate::os::user::{self, OVERFLOW_USER};
 use coscatter_os::standard_streams;
 use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom, Stat, fstat};
@@ -25,7 +26,7 @@ pub(super) fn open_and_stat(directory: &File, name: &str, flags: OFlags) -> io::
         rustix::fs::openat(directory, name, flags, Mode::from_raw_mode(0o600))
     }) {
         Err(Errno::LOOP) => return refuse("is a symbolic link"),
-        file => file?,
+        file => File::from(file?),
     };
     let is_anothers = |about: &Stat| match is_mine(about) {
         true => about.st_uid == OVERFLOW_USER && user::is_lookalikes(&file),
@@ -36,7 +37,10 @@ pub(super) fn open_and_stat(directory: &File, name: &str, flags: OFlags) -> io::
             refuse("is no plain file")
         }
         about if is_anothers(&about) => refuse("belongs to another user"),
-        about => Ok((file.into(), about)),
+        about if flags.contains(OFlags::CREATE) => {
+            private::undo_umask(&file, about.st_mode).map(|()| (file, about))
+        }
+        about => Ok((file, about)),
     }
 }
 

@@ -79,6 +79,11 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
             rest.extend(backwards(Path::new(&OsString::from_vec(target.into_bytes()))));
             continue;
         }
+        if is_new && about.st_mode & 0o700 != 0o700 {
+            // The umask has taken the owner's rights. A descriptor that is only a path allows no `fchmod`.
+            let mode = Mode::from_raw_mode(about.st_mode) | Mode::RWXU;
+            rustix::fs::chmod(format!("/proc/thread-self/fd/{}", entry.as_raw_fd()), mode)?;
+        }
         // Another process may have made the store or its parent, and died before the name was durable.
         if is_new || (makes && rest.len() < 2) {
             match reopen(&folder) {

@@ -6,14 +6,14 @@
 use super::claim::Machines;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::text::{self, Parsed};
-use coscatter_os::standard_streams;
+use crate::os::private;
 use rustix::process::geteuid;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Below the ports that Linux hands out by itself.
@@ -87,11 +87,9 @@ impl Launch {
 fn home_secret(folder: &Path) -> io::Result<String> {
     let path = folder.join("key");
     if !path.exists() {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        private::create_folders(folder)?;
         let draft = folder.join(format!("draft-{}", &Key::new_secret()[..16]));
-        let mut file = standard_streams::avoid(|| {
-            fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)
-        })?;
+        let mut file = private::create_file(&draft)?;
         // A link appears whole or not at all, on NFS too, and never replaces another rank's.
         let linked = writeln!(file, "{}", Key::new_secret())
             .and_then(|()| file.sync_all())
