@@ -59,3 +59,25 @@ fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_e
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "nothing was moved away from the hot owner")]
+fn known_issue_an_accumulation_does_not_relieve_an_owner_whose_hot_writes_come_late() {
+    const BLOCK: u64 = 200_000;
+    let moved = job_with(
+        &[1; 6],
+        |config| config.budget_bytes = 16 << 20,
+        |world| {
+            let mut writes = world.accumulate(&Layout::blocks(6 * BLOCK, 6), Sum, Options::new()).unwrap();
+            // More than the budget holds for the other blocks, and then the last one alone.
+            for cells in
+                [0..5 * BLOCK, 0..5 * BLOCK].into_iter().chain(std::iter::repeat_n(5 * BLOCK..6 * BLOCK, 20))
+            {
+                let cells = Vec::from_iter(cells);
+                writes.add(&cells, &cells).unwrap();
+            }
+            writes.finish().unwrap().stats().hot_ranges.iter().any(|range| range.start >= 5 * BLOCK)
+        },
+    );
+    assert!(moved.contains(&true), "nothing was moved away from the hot owner");
+}
