@@ -146,7 +146,6 @@ impl Assembly {
             return Ok(block.skip(offset, width, run).map(|()| width)?);
         }
         block.insert(offset, width, run)?;
-        block.expect_growth(self.total / (self.received - self.waiting.len() as u64));
         Ok(width)
     }
 }

@@ -22,8 +22,6 @@ use std::ops::Range;
 const PIECE_ENTRIES: usize = 7 << 10;
 /// From one entry for so many slots on, it is quicker to write a whole bucket than to look for the touched slots.
 const SLOTS_A_DENSE_ENTRY: usize = 4;
-/// A block's size is foretold only in its first sweeps, up to one in so many. By then a full one has become dense anyway.
-const FORETELLING_RATIO: u64 = 16;
 /// What stands for a piece in the conservation check, where entries have their sweep.
 const PIECES: u64 = u64::MAX;
 
@@ -55,8 +53,6 @@ pub(super) struct Owner {
     /// Whether results of moved ranges may still come, and the entries whose results have just come.
     awaits_moved: bool,
     counted: u64,
-    /// The sweep of the latest bucket of its own block.
-    sweep: u32,
     is_stored: bool,
     part: Run,
     encoded: Vec<u8>,
@@ -83,7 +79,6 @@ impl Owner {
             entrances: BTreeMap::new(),
             awaits_moved: false,
             counted: 0,
-            sweep: 0,
             is_stored,
             part: Run::default(),
             encoded: Vec::new(),
@@ -139,7 +134,6 @@ impl Owner {
             table.finish(run);
             return self.deliver_run(context, outbox, (receipt, piece), run);
         }
-        self.foretell(context, offset)?;
         self.block()?.insert_dense(offset, width, |values, touched| {
             table.finish_dense(values, context.spec.fill, touched)
         })?;
@@ -158,26 +152,11 @@ impl Owner {
         run: &Run,
     ) -> Result<(), ExchangeError> {
         if receipt.owner == context.me() {
-            self.foretell(context, piece.offset)?;
             self.block()?.insert(piece.offset, piece.width, run)?;
         } else {
             outbox.stats.entries_forwarded += run.entries() as u64;
         }
         self.send(context, outbox, (receipt, piece), run)
-    }
-
-    /// Tells the block, as a sweep begins, what the earlier ones promise. So it becomes dense while that is a short move.
-    fn foretell(&mut self, context: &Context, offset: u64) -> Result<(), Malformed> {
-        let tiling = &context.routes.tiling;
-        let sweep = (offset / tiling.sweep_values()) as u32;
-        let is_new = sweep > self.sweep;
-        let (done, values) =
-            (u64::from(sweep) * tiling.sweep_values(), tiling.layout().values_of(context.me()));
-        self.sweep = self.sweep.max(sweep);
-        if is_new && done <= values / FORETELLING_RATIO {
-            self.block()?.expect_growth(values / done);
-        }
-        Ok(())
     }
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.

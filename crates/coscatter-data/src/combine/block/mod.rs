@@ -46,8 +46,6 @@ const FAR_VALUES: usize = 256;
 const MOST_FAR_WORDS: usize = 2 * coscatter_os::HUGE_PAGE_BYTES / 8;
 /// Values stay packed up to one in so many of the block. It bounds what is copied, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
-/// Fewer values than these say too little about the rest of a block.
-const SAMPLE_VALUES: usize = 1 << 18;
 
 /// Evaluates `$body` with `$T` as the element type that `$ty` names.
 macro_rules! with_element {
@@ -225,19 +223,6 @@ impl Block {
             return Err(Malformed("a run is not the finished values of its range"));
         }
         self.cover(offset, width)
-    }
-
-    /// Says that the block will hold about `factor` times what it does. If that will outgrow packing, the values
-    /// move now, while they are few: moving a sixteenth of a large block would hold up its rank.
-    pub fn expect_growth(&mut self, factor: u64) {
-        let values = self.packed_values();
-        if values >= SAMPLE_VALUES
-            && self.outgrows_packing(
-                (values as u64).saturating_mul(factor.saturating_sub(1)).min(1 << 62) as usize
-            )
-        {
-            with_element!(self.ty, T => self.move_to_dense::<T>());
-        }
     }
 
     /// Takes a range of at most 65,536 values, which `write` sets wholly: the untouched ones to the fill.

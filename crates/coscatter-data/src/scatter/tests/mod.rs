@@ -154,17 +154,17 @@ fn relays_serve_uneven_hosts_short_rows_and_neighbours_with_many_writes() {
 }
 
 #[test]
-fn a_block_becomes_dense_as_soon_as_its_first_sweeps_promise_that() {
-    // The writes end after a 32nd of the block, so its size alone would never make it dense.
-    let is_dense = |aim| {
-        let job = Job { ranks: 1, writes: |_| 1 << 18, cells: 1 << 26, budget_bytes: 64 << 20, aim, ..USUAL };
+fn a_block_becomes_dense_by_what_it_holds_and_not_by_what_its_first_sweeps_suggest() {
+    let is_dense = |writes: fn(u32) -> u64, aim: fn(u64, u64) -> u64| {
+        let job = Job { ranks: 1, writes, cells: 1 << 26, budget_bytes: 64 << 20, aim, ..USUAL };
         let mut running = job.start();
         running.settle(&mut |_, _| {}).unwrap();
         running.members[0].exchange.take_result().unwrap().0.is_dense()
     };
-    assert!(is_dense(|n, _| 8 * n));
-    // Thin writes promise nothing, and neither does a hot stretch further on.
-    assert!(!is_dense(|n, _| 32 * n) && !is_dense(|n, _| (1 << 23) + 8 * n));
+    assert!(is_dense(|_| 1 << 20, |n, _| 8 * n));
+    // These end after a 32nd of the block, are thin, or lie further on.
+    let aims: [fn(u64, u64) -> u64; 3] = [|n, _| 8 * n, |n, _| 32 * n, |n, _| (1 << 23) + 8 * n];
+    assert_eq!(aims.map(|aim| is_dense(|_| 1 << 18, aim)), [false; 3]);
 }
 
 #[test]
