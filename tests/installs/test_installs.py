@@ -52,8 +52,8 @@ def check_storms(prefix, *deposit):
     assert digests(launch(4, *deposit)) == [exact_digest()]
 
 
-def test_crates(prefix, tmp_path, monkeypatch):
-    monkeypatch.delenv("PROTOC")  # No package carries the workspace's [patch].
+@pytest.fixture
+def crates(prefix, tmp_path, monkeypatch):
     monkeypatch.setenv("CARGO_TARGET_DIR", str(tmp_path / "target"))
     slowly("cargo", "package", "--no-verify", "--allow-dirty", *(f"-p{it}" for it in CRATES), cwd=ROOT)
     for crate in CRATES:
@@ -62,6 +62,15 @@ def test_crates(prefix, tmp_path, monkeypatch):
     patches = (f'patch.crates-io.{it}.path = "{it}-{VERSION}"\n' for it in CRATES)
     Path(".cargo").mkdir()
     Path(".cargo/config.toml").write_text("".join(patches))
+
+
+@pytest.mark.xfail(reason="no package carries the workspace's [patch]", raises=subprocess.CalledProcessError)
+def test_known_issue_the_packages_build_whatever_protoc_names(crates):
+    slowly("cargo", "check", "--package=raft-proto", cwd=f"coscatter-control-{VERSION}")
+
+
+def test_crates(prefix, crates, monkeypatch):
+    monkeypatch.delenv("PROTOC")
     slowly("cargo", "install", f"--path=coscatter-cli-{VERSION}", f"--root={prefix}")
     run("cargo", "new", "--vcs=none", "deposit")
     shutil.copy(DEPOSIT / "deposit.rs", "deposit/src/main.rs")

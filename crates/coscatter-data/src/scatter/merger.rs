@@ -173,7 +173,7 @@ impl Open {
         }
         self.table.take().into_iter().for_each(|table| accumulators.put(context, table, Use::Merging, false));
         (self.entries, self.compact_at) =
-            (self.listed.len(), 2 * self.listed.len().max(2 * FIRST_LISTED_ENTRIES));
+            (self.listed.len(), FIRST_LISTED_ENTRIES.max(2 * self.listed.len()));
         Ok(())
     }
 
@@ -413,8 +413,11 @@ impl Merger {
         tools.outbox.balance.count_merged(sweep.into(), counted);
         let (mut writes, operand) = (std::mem::take(&mut self.writes), context.spec.op.operand_entries());
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
-        // Several sources write to a tile, so a part of a crowd promises a whole one.
-        let is_few = is_own_tile && 4 * entries.len() < thin::crowd(tiling);
+        // Several sources write to a tile, so a part of a crowd promises a whole one. Yet it may be only repeats.
+        let is_short = self.is_short(context);
+        let is_few = is_own_tile
+            && (4 * entries.len() < thin::crowd(tiling)
+                || is_short && entries.len() < 8 * thin::crowd(tiling));
         let end = match (bucket.is_thin(), entries) {
             (true, Entries::Raw(entries)) => {
                 writes.extend(entries.as_chunks().0.iter().map(|&[entry, at]| (at.word, entry.word)));
@@ -445,13 +448,19 @@ impl Merger {
         }
         let crowded = self.thin.add(
             context,
+            is_short.then_some(tools.accumulators),
             if bucket.owner == context.me() { tiling.sweep_values() } else { end - bucket.offset },
             &writes,
-        );
+        )?;
         self.open_tiles(context, tools, &crowded)?;
         writes.clear();
         self.writes = writes;
         Ok(4 * entries.len())
+    }
+
+    /// Whether repeats must be merged before they take more memory.
+    fn is_short(&self, context: &Context) -> bool {
+        self.bytes() + 2 * self.open.len() * size_of::<Open>() > context.real_room_bytes()
     }
 
     /// Moves writes of thin tiles to their buckets.
@@ -487,6 +496,7 @@ impl Merger {
         (bucket, counted): (Bucket, u64),
         entries: Entries,
     ) -> Result<usize, ExchangeError> {
+        let is_short = self.is_short(context);
         let open = self.open.entry(key_of(context, bucket)).or_insert(Open {
             bucket,
             listed: Vec::new(),
@@ -495,7 +505,7 @@ impl Merger {
             usage: Use::Merging,
             entries: 0,
             counted: 0,
-            compact_at: 4 * FIRST_LISTED_ENTRIES,
+            compact_at: FIRST_LISTED_ENTRIES,
         });
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
@@ -512,7 +522,7 @@ impl Merger {
         }
         open.table.iter().for_each(|table| tools.accumulators.notice_growth(context, table));
         let mut effort = entries.len() + listed_before.saturating_sub(open.listed.len());
-        if self.held_bytes > context.real_room_bytes() && open.entries >= open.compact_at {
+        if is_short && open.entries >= open.compact_at {
             effort += open.entries.min(bucket.width);
             open.compact(context, tools.accumulators, &mut self.run)?;
         }
@@ -559,30 +569,19 @@ impl Merger {
             (thin::place(&context.routes.tiling, first), context.routes.tiling.slots());
         let (offsets, _) = context.routes.range(owner, offset).expect("thin writes lie in the block");
         let writes = self.thin.take(end.min(first + (offsets.end - offset)), slots.min(THIN_PIECE_VALUES));
-        let (operand, mut places) =
-            (context.spec.op.operand_entries() as u64, vec![0; writes.len().min(slots)]);
-        let (mut last, mut first_slot) = (first, 0);
-        self.entries.resize(writes.len(), Entry::default());
-        for (entry, &(at, word)) in self.entries.iter_mut().zip(writes) {
-            let start = at & !(operand - 1);
-            first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
-            places[(first_slot + at - start) as usize] = at - first;
-            *entry = Entry { slot: (first_slot + at - start) as u16, word };
-        }
-        places.truncate((first_slot + operand) as usize);
+        let places = thin::number(context, writes, &mut self.entries);
         let mut table = tools.accumulators.take(context, slots, Use::Merging)?;
         table.add(&self.entries)?;
         table.finish(&mut self.run);
         tools.accumulators.put(context, table, Use::Merging, false);
-        let width = last + operand - first;
+        let (width, writes) =
+            (places[places.len() - 1] + 1, self.entries.len() + self.thin.take_merged_away(owner));
         match places.len() as u64 <= 8 + width / VALUES_A_PLACE {
             true => self.run.places = places,
             false => self.run.slots.iter_mut().zip(places).for_each(|(slot, place)| *slot = place as u32),
         }
-        let piece = (
-            Receipt { owner, counted: COUNTED_A_THIN_WRITE * self.entries.len() as u64 },
-            Piece { offset, width },
-        );
+        let piece =
+            (Receipt { owner, counted: COUNTED_A_THIN_WRITE * writes as u64 }, Piece { offset, width });
         tools.owner.deliver_run(context, tools.outbox, piece, &self.run)?;
         Ok(16 * self.entries.len())
     }
@@ -615,6 +614,8 @@ impl Merger {
         };
         self.held_bytes -= open.bytes();
         let (&Open { bucket, entries, counted, usage, .. }, was_filled) = (&open, open.table.is_some());
+        let counted =
+            counted.saturating_add(COUNTED_A_THIN_WRITE * self.thin.take_merged_away(bucket.owner) as u64);
         tools.owner.deliver(
             context,
             tools.outbox,

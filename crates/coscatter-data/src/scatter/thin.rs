@@ -3,10 +3,15 @@
 //! The lists are the leaves of a B+ tree that are sorted only when they split, and when they are finished. So a thin write
 //! costs an append and its part of a few short sorts, and no sort holds up the rank.
 //!
+//! Once they outgrow the merger's room, a full leaf first merges its repeats, and splits only if it is still over half full.
+//! So they grow with the cells that are written, and not with the writes.
+//!
 //! Invariant: a leaf has whole tiles of one block and sweep. After a split, none of those is crowded.
 
-use crate::combine::{BucketSort, Write};
+use crate::combine::{BucketSort, Entry, Run, Write};
+use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::Context;
+use crate::flow::error::ExchangeError;
 use crate::plan::Tiling;
 use coscatter_base::Rank;
 use std::collections::BTreeMap;
@@ -53,6 +58,8 @@ pub(super) struct Thin {
     writes: usize,
     sort: BucketSort,
     joined: Vec<Write>,
+    /// By owner: how many writes have been merged into others, and are in no receipt yet.
+    merged_away: BTreeMap<Rank, usize>,
 }
 
 /// A tile with so many entries is not thin.
@@ -72,9 +79,70 @@ pub(super) fn place(tiling: &Tiling, key: u64) -> (Rank, u64) {
     (Rank((key / values % ranks) as u32), key / values / ranks * values + key % values)
 }
 
+/// How many of some sorted writes lie before key `end`, for at most `most` values. That is an even number.
+fn count_before(writes: &[Write], end: u64, most: usize) -> usize {
+    let end = writes.get(most).map_or(end, |next| end.min(next.0.max(writes[0].0 + 2) & !1));
+    writes.partition_point(|&(key, _)| key < end)
+}
+
+/// Makes `entries` of sorted writes, with a slot for each cell written. Gives the slots' keys, counted from the first.
+pub(super) fn number(context: &Context, writes: &[Write], entries: &mut Vec<Entry>) -> Vec<u64> {
+    let (operand, first) = (context.spec.op.operand_entries() as u64, writes[0].0);
+    let mut places = vec![0; writes.len().min(context.routes.tiling.slots())];
+    let (mut last, mut first_slot) = (first, 0);
+    entries.resize(writes.len(), Entry::default());
+    for (entry, &(at, word)) in entries.iter_mut().zip(writes) {
+        let start = at & !(operand - 1);
+        first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
+        places[(first_slot + at - start) as usize] = at - first;
+        *entry = Entry { slot: (first_slot + at - start) as u16, word };
+    }
+    places.truncate((first_slot + operand) as usize);
+    places
+}
+
+/// Replaces `merged` with writes that have exactly the effect of the `sorted` ones, and are no more.
+fn merge_repeats(
+    context: &Context,
+    accumulators: &mut Accumulators,
+    mut sorted: &[Write],
+    merged: &mut Vec<Write>,
+) -> Result<(), ExchangeError> {
+    let (slots, mut entries, mut run) = (context.routes.tiling.slots(), Vec::new(), Run::default());
+    let mut table = accumulators.take(context, slots, Use::Merging)?;
+    merged.clear();
+    while let Some(&(first, _)) = sorted.first() {
+        let (writes, rest) = sorted.split_at(count_before(sorted, u64::MAX, slots));
+        let places = number(context, writes, &mut entries);
+        table.add(&entries)?;
+        entries.clear();
+        let mut is_empty = false;
+        while !is_empty {
+            is_empty = table.drain(slots, &mut run);
+            run.append_to(&mut entries);
+        }
+        // An exact sum can take more words than it has terms.
+        match entries.len() < writes.len() {
+            true => merged.extend(entries.iter().map(|it| (first + places[usize::from(it.slot)], it.word))),
+            false => merged.extend_from_slice(writes),
+        }
+        sorted = rest;
+    }
+    accumulators.put(context, table, Use::Merging, false);
+    Ok(())
+}
+
 impl Thin {
     /// Adds whole operands of a range of so many `values`, by their keys. Gives back the writes of tiles that turn out crowded, tile by tile.
-    pub fn add(&mut self, context: &Context, values: u64, mut writes: &[Write]) -> Vec<Write> {
+    ///
+    /// It is given `accumulators` if memory is short.
+    pub fn add(
+        &mut self,
+        context: &Context,
+        mut accumulators: Option<&mut Accumulators>,
+        values: u64,
+        mut writes: &[Write],
+    ) -> Result<Vec<Write>, ExchangeError> {
         let (tiling, mut crowded) = (&context.routes.tiling, Vec::new());
         // Until a leaf splits, nobody knows whether it holds only repeats.
         let sweep_bytes =
@@ -91,11 +159,16 @@ impl Thin {
             leaf.extend(&writes[..count]);
             (writes, self.writes) = (&writes[count..], self.writes + count);
             if leaf.len >= most {
-                let (shift, half, mut upper) = (tiling.shift(), leaf.len / 2, Leaf::default());
-                for tile in self
-                    .sort
-                    .sort(leaf.take(&mut self.joined), shift)
-                    .chunk_by(|a, b| a.0 >> shift == b.0 >> shift)
+                let before = leaf.take(&mut self.joined).len();
+                if let Some(accumulators) = &mut accumulators {
+                    let sorted = self.sort.sort(&self.joined, context.spec.op.operand_entries().ilog2());
+                    merge_repeats(context, accumulators, sorted, &mut self.joined)?;
+                    *self.merged_away.entry(place(tiling, key).0).or_default() += before - self.joined.len();
+                    self.writes -= before - self.joined.len();
+                }
+                let (shift, left, mut upper) = (tiling.shift(), self.joined.len(), Leaf::default());
+                let half = if 2 * left <= most { left } else { left / 2 };
+                for tile in self.sort.sort(&self.joined, shift).chunk_by(|a, b| a.0 >> shift == b.0 >> shift)
                 {
                     match (tile.len() < crowd(tiling), leaf.len < half) {
                         (true, true) => leaf.extend(tile),
@@ -109,7 +182,12 @@ impl Thin {
             }
         }
         self.writes -= crowded.len();
-        crowded
+        Ok(crowded)
+    }
+
+    /// How many writes to `owner`'s block have been merged into others since the last call. A receipt for those others follows.
+    pub fn take_merged_away(&mut self, owner: Rank) -> usize {
+        self.merged_away.remove(&owner).unwrap_or(0)
     }
 
     /// The first writes, in order, if there are any before the sweep that begins at `end`. No more may be added before that.
@@ -125,11 +203,10 @@ impl Thin {
         &self.sorted[self.taken..]
     }
 
-    /// Takes those of the [`first`](Self::first) writes that lie before key `end`, for at most `most` values. That is an even number.
+    /// Takes those of the [`first`](Self::first) writes that lie before key `end`, for at most `most` values.
     pub fn take(&mut self, end: u64, most: usize) -> &[Write] {
         let rest = &self.sorted[self.taken..];
-        let end = rest.get(most).map_or(end, |next| end.min(next.0.max(rest[0].0 + 2) & !1));
-        let count = rest.partition_point(|&(key, _)| key < end);
+        let count = count_before(rest, end, most);
         self.taken += count;
         &rest[..count]
     }

@@ -114,6 +114,38 @@ fn sums_of_such_an_input_whose_tables_would_not_fit_the_bound_are_packed_and_sta
     }
 }
 
+#[test]
+#[should_panic(expected = "stops: NoMemory")]
+fn known_issue_such_an_input_lacks_memory_for_wide_sums_that_arrays_commit() {
+    let job = Job { writes: |_| 150_000, cells: 300_000, binades: 2000, ..USUAL };
+    assert!(job.start().settle(&mut |_, _| {}).is_ok());
+    start_once(job, |_| {}).finish();
+}
+
+#[test]
+fn repeats_of_hashed_keys_take_no_memory_of_their_own() {
+    const KEYS: u64 = 20_000;
+    for seed in 0..4 {
+        let (moves, has_pairs, binades) = (seed % 2 == 1, seed == 3, if seed == 2 { 40 } else { 0 });
+        let (writes, aim) = (|_| 30 * KEYS, |nth, _| coscatter_base::mix(nth % KEYS));
+        let job = Job {
+            ranks: 3,
+            host: |rank| rank,
+            writes,
+            aim,
+            cells: 1 << 50,
+            moves,
+            has_pairs,
+            binades,
+            seed,
+            ..USUAL
+        };
+        for stats in start_once(job, |_| {}).finish().0 {
+            assert!(stats.peak_buffer_bytes < 2 * job.budget_bytes + 400 * KEYS / 3, "{job:?}: {stats:?}");
+        }
+    }
+}
+
 /// The counts of all ranks, with and without moved ranges, and with guesses that are right, low and high.
 fn runs(job: Job) -> Vec<Stats> {
     let guesses: [fn(usize) -> usize; 3] = [|values| values, |_| CHUNK, |values| 100 * values];
