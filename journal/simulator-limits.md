@@ -33,7 +33,7 @@ at 461,000 in three with many buckets, and at 3.0 million in 1,500 ordinary seed
 
 ## Checkpoints earn no steps
 
-This is not fixed. Seed 191 of `--fault-mix spares --checkpoints` is stopped as *spinning* at 55 s. The judge counts the values of scatters and gathers, and nothing of a checkpoint.
+This has [since been fixed](bug-checkpoints-called-spinning.md). Seed 191 of `--fault-mix spares --checkpoints` is stopped as *spinning* at 55 s. The judge counts the values of scatters and gathers, and nothing of a checkpoint.
 That job has 18 ranks with 128 KiB each, so its checkpoints of 2 MB go to their copies in frames of 524 bytes. A build that printed the steps between outcomes gave, up to the limit:
 
 | rounds | how many | steps | steps that they could earn |

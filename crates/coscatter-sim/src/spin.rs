@@ -7,6 +7,8 @@ use crate::scenario::Inputs;
 const STEPS: (u64, u64) = (10_000_000, 2000);
 /// A commit makes up for so many past steps for each value in it. If it made up for all, ranks could busy-wait unnoticed.
 const STEPS_A_VALUE: u64 = 2;
+/// A committed checkpoint does so for each record, which goes to a partner and to two disks, and is acknowledged by all three.
+const STEPS_A_RECORD: u64 = 12;
 /// With many buckets under an illegal budget, a round can take several frames for each value, also if it then fails.
 /// There alone, an outcome makes up for what its frames took: the way, and a turn at each end.
 const STEPS_A_FRAME: u64 = 3;
@@ -18,6 +20,7 @@ pub struct Spin {
     pub steps_ahead: u64,
     /// What has been counted.
     values: u64,
+    records: u64,
     frames: u64,
     outcomes: u64,
 }
@@ -27,6 +30,8 @@ impl Spin {
     pub fn step(&mut self, job: &Job) -> bool {
         let since = |counted: &mut u64, now: u64| now - std::mem::replace(counted, now);
         let mut earned = STEPS_A_VALUE * since(&mut self.values, job.judge.committed_values);
+        let record_bytes = job.scenario.job_config.checkpoint_record_bytes() as u64;
+        earned += STEPS_A_RECORD * since(&mut self.records, job.judge.checkpoints.taken_bytes / record_bytes);
         let has_outcome = since(&mut self.outcomes, job.judge.commits + job.judge.failures) > 0;
         if has_outcome && job.scenario.inputs == Inputs::ManyBuckets {
             let most = FRAMES_A_WRITE * (job.scenario.size() * job.scenario.writes) as u64;

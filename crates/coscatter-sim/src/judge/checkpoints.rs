@@ -20,6 +20,8 @@ pub struct Checkpoints {
     pub is_audited: bool,
     /// Those that have committed, as their calls say that they must be.
     pub taken: Vec<Taken>,
+    /// The bytes in all of those.
+    pub taken_bytes: u64,
     /// How many records restores have been given.
     pub restored: u64,
 }
@@ -55,6 +57,7 @@ impl Judge {
         let (items, pinned) =
             (bytes.len() as u64 / item_bytes, rounds.iter().map(find).collect::<Result<_>>()?);
         let record = CheckpointRecord { round, epoch, ranks, tag, item_bytes, items, pinned };
+        self.checkpoints.taken_bytes += bytes.len() as u64;
         self.checkpoints.taken.push(Taken { record, ranges, bytes });
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Rounds with many buckets take millions of steps. That is no spinning, but a rank that never sleeps still is.
+//! Checkpoints, and rounds with many buckets, take millions of steps. That is no spinning, but a rank that never sleeps still is.
 
 use crate::Options;
 use crate::disk::Health;
@@ -54,4 +54,31 @@ fn a_busy_wait_among_many_buckets_is_caught_though_rounds_go_on_committing() {
     let (fault_mix, planted) = (FaultMix::Single, Some(Bug::BusyWait));
     let report = crate::run_scenario(Scenario { fault_mix, faults: 8, habits, planted, ..many_buckets() }, 0);
     assert!(report.commits > 0 && format!("{:#}", report.verdict.unwrap_err()).contains("spinning"));
+}
+
+/// Its budget leaves records of 512 bytes.
+fn only_checkpoints() -> Scenario {
+    Scenario { checkpoint_percent: 100, ..idle(vec![0, 0, 1, 1, 2, 2, 3, 3], Policy::Direct, 128 << 10) }
+}
+
+#[test]
+fn checkpoints_make_up_for_their_steps() {
+    let mut trial = Trial::start(only_checkpoints()).unwrap();
+    trial.call();
+    trial.job.habits.rest_after = None;
+    let (mut spin, mut steps) = (Spin::default(), 0);
+    while trial.job.judge.checkpoints.taken.len() < 10 {
+        trial.advance().unwrap();
+        spin.step(&trial.job);
+        steps += 1;
+    }
+    assert!(steps > 100_000 && spin.steps_ahead < steps / 4, "{} of {steps} steps", spin.steps_ahead);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_busy_wait_is_caught_though_checkpoints_go_on_committing() {
+    let (habits, planted) = (Habits { depth: 1, think: ms(600), ..Habits::default() }, Some(Bug::BusyWait));
+    let report = crate::run_scenario(Scenario { faults: 8, habits, planted, ..only_checkpoints() }, 0);
+    assert!(report.checkpoints > 3 && format!("{:#}", report.verdict.unwrap_err()).contains("spinning"));
 }
