@@ -34,12 +34,14 @@ enum Phase {
 pub struct Umpire {
     phase: Phase,
     since: Time,
+    /// For how long records have been arriving at some joining rank since the faults ended. Promise 9 allows that time.
+    fetching: Duration,
 }
 
 impl Umpire {
     pub fn new(job: &mut Job) -> Umpire {
         job.agenda.after(ms(1001), Due::Umpire);
-        Umpire { phase: Phase::Faults, since: Time::ZERO }
+        Umpire { phase: Phase::Faults, since: Time::ZERO, fetching: Duration::ZERO }
     }
 
     pub fn attend(&mut self, job: &mut Job, faults_are_over: bool) -> Result<Option<Ending>> {
@@ -95,6 +97,11 @@ impl Umpire {
         if next != std::mem::replace(&mut self.phase, next) {
             job.say(1, || format!("umpire: {next:?}"));
             self.since = job.agenda.now;
+        }
+        let is_fetching =
+            newest.iter().any(|&pid| job.agenda.now < job.processes[pid].caller.fetched_at + LOOK_GAP);
+        if is_fetching && self.fetching + LOOK_GAP <= job.time_to_fetch_checkpoint() {
+            (self.fetching, self.since) = (self.fetching + LOOK_GAP, self.since + LOOK_GAP);
         }
         if job.agenda.now
             > self.since + 8 * job.scenario.timeout + ms(30_000) + 3 * job.scenario.slowest_round()

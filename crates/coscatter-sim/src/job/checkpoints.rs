@@ -4,6 +4,7 @@ use super::Job;
 use crate::agenda::Pid;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Rank, Round};
+use std::time::Duration;
 
 impl Job {
     /// Each block of the last checkpoint, and on how many of the ranks' present disks it is.
@@ -12,6 +13,14 @@ impl Job {
         let disks = || self.judge.witnesses.iter().map(|witness| &self.processes[witness.pid].disk.image);
         let count = |id| (id, disks().filter(|image| image.sealed.contains_key(&id)).count());
         (0..last.ranks).map(|owner| count(last.block(Rank(owner)))).collect()
+    }
+
+    /// The most that one connection needs to carry the last checkpoint once. A packet takes up to twice the latency.
+    pub fn time_to_fetch_checkpoint(&self) -> Duration {
+        let (job_config, hardware) = (self.scenario.job_config, self.scenario.hardware);
+        let bytes = self.judge.checkpoints.taken.last().map_or(0, |last| last.bytes.len());
+        let window_bytes = job_config.restore_window() as usize * job_config.checkpoint_record_bytes();
+        2 * hardware.latency * (bytes / hardware.socket_bytes.min(window_bytes / 2)) as u32
     }
 
     /// A checkpoint has just committed, with no disk lost meanwhile.

@@ -2,6 +2,7 @@
 
 mod absences;
 mod cuts;
+mod long_fetches;
 mod pauses;
 mod spinning;
 mod stalls;

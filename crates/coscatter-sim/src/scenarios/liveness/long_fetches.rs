@@ -1,0 +1,47 @@
+//! Promise 9 allows a recovery the time of its fetch. The umpire must allow that, and no more.
+
+use crate::scenarios::*;
+use crate::umpire::{Ending, Umpire};
+
+/// Rank 5 leaves the only host, and so must hold every block of a checkpoint. Its connections carry about 30 kB a second.
+///
+/// Gives the umpire's verdict and its time. From `hangs_at` on, that rank does nothing.
+fn verdict(hangs_at: Duration) -> (Result<Ending>, Duration) {
+    let mut scenario = idle(vec![0; 18], Policy::Direct, 128 << 10);
+    scenario.hardware = Hardware { latency: ms(20), socket_bytes: 1024, ..scenario.hardware };
+    let mut trial =
+        Trial::start(Scenario { checkpoint_percent: 100, timeout: ms(1000), ..scenario }).unwrap();
+    let saved = trial.call();
+    trial.job.judge.checkpoints.until = Some(saved);
+    trial.commit(saved).unwrap();
+    trial.job.scenario = Scenario { checkpoint_percent: 0, ..Scenario::clone(&trial.job.scenario) }.into();
+    trial.job.kill(5);
+    let (pid, job) = (trial.start_afresh(5, 1), &mut trial.job);
+    let mut umpire = Umpire::new(job);
+    loop {
+        let due = job.agenda.advance().unwrap();
+        if due == Due::Umpire {
+            if let Some(verdict) = umpire.attend(job, true).transpose() {
+                return (verdict, job.agenda.now);
+            }
+            job.judge.checkpoints.until = Some(saved);
+            job.set_paused(pid, job.agenda.now >= hangs_at);
+            (0..job.processes.len()).for_each(|pid| job.agenda.after(Duration::ZERO, Due::Caller(pid)));
+        }
+        job.attend(due).unwrap();
+    }
+}
+
+#[test]
+fn a_job_is_not_stuck_while_a_checkpoint_crosses_a_narrow_connection() {
+    let (verdict, time) = verdict(Duration::MAX);
+    assert_eq!(verdict.unwrap(), Ending::Closed);
+    assert!(time > ms(45_000), "{time:?}");
+}
+
+/// Without a fetch, the limit is 38 s from the umpire's first look, at 1 s.
+#[test]
+fn a_fetch_that_has_stopped_is_allowed_no_more_time() {
+    let (verdict, time) = verdict(ms(3000));
+    assert!(verdict.unwrap_err().to_string().contains("stuck") && time < ms(41_500), "{time:?}");
+}
