@@ -6,7 +6,7 @@
 
 use super::context::{Context, Directory, Source};
 use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Handshake, Message, Word};
-use super::listeners::Listeners;
+use super::listeners::{HeldSeeds, Listeners};
 use super::posts::MAX_POST_BYTES;
 use super::socket::Socket;
 use bytes::Bytes;
@@ -93,8 +93,8 @@ impl Acceptor {
         self.listeners.bypass(to)
     }
 
-    pub fn give_up_seeds(&mut self) {
-        self.listeners.give_up_seeds();
+    pub fn give_up_seeds(&mut self) -> HeldSeeds {
+        self.listeners.give_up_seeds()
     }
 
     /// Who has come through since the last call.

@@ -195,10 +195,13 @@ impl Listeners {
     }
 
     /// Keeps the listeners at the rank's own address, which come first.
-    pub fn give_up_seeds(&mut self) {
+    pub fn give_up_seeds(&mut self) -> HeldSeeds {
         let own = self.all.len().min(1 + usize::from(self.has_local()));
-        self.all.drain(own..).for_each(Listener::close);
+        self.all.extract_if(own.., |listener| listener.local).for_each(Listener::close);
         self.meeting_at = None;
+        HeldSeeds(
+            self.all.drain(own..).filter_map(|it| Some((it.socket.address().ok()?, it.socket))).collect(),
+        )
     }
 
     pub fn notify(&mut self, number: usize) {

@@ -28,7 +28,7 @@ pub(super) struct Opened {
     pub beside: Option<Vec<OtherStore>>,
 }
 
-/// `seeds` gets those that no stand-in has taken over.
+/// `seeds` gets those that this rank has held throughout.
 ///
 /// The result is boxed, since each frame of the channel has room for copies of it, and the caller's stack may be small.
 pub(super) fn open(
@@ -77,6 +77,9 @@ pub(super) fn open(
             Ok(opened) => {
                 // The next thread then gets its stack and its arena, and takes no more address space.
                 let _ = thread.join();
+                if let Some((Some(stand_in), _)) = stand_in {
+                    *seeds = stand_in.into_seeds();
+                }
                 return opened;
             }
         }

@@ -104,3 +104,30 @@ fn a_caller_that_waits_at_a_held_seed_is_still_there_once_the_rank_listens() {
     assert_eq!(caller.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
     drop(net);
 }
+
+#[test]
+fn a_seed_stays_open_between_a_stand_in_and_its_rank() {
+    let seed = std::net::TcpListener::bind("127.0.0.78:0").unwrap().local_addr().unwrap();
+    let with = |held_seeds| NetConfig { seeds: vec![seed], held_seeds, ..config(0, "a") };
+    let stand_in = crate::transport::StandIn::bind(with(crate::transport::HeldSeeds::take(None, &[seed])));
+    let held_seeds = stand_in.unwrap().into_seeds();
+    let caller = std::net::TcpStream::connect(seed).unwrap();
+    let _net = Net::bind(with(held_seeds)).unwrap();
+    caller.set_nonblocking(true).unwrap();
+    assert_eq!(caller.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[test]
+fn a_stand_in_keeps_a_seed_that_no_rank_of_its_machine_would_take() {
+    let (seed, interface) = (free_address(79), Some("127.0.0.1".to_owned()));
+    let config_of_holder = NetConfig { seeds: vec![seed], interface, ..config(0, "a") };
+    let mut stand_in = crate::transport::StandIn::bind(config_of_holder).unwrap();
+    // It shares the stand-in's thread, and so is silent when that looks for a rank to take the seed.
+    let mut poster = Peer::new(config(1, "b"), 1);
+    poster.net.post(seed, noise(0, 8));
+    while !poster.net.posts.is_empty() {
+        poster.turn(Duration::from_millis(1));
+        stand_in.turn(Duration::from_millis(1));
+    }
+    std::net::TcpStream::connect(seed).unwrap();
+}
