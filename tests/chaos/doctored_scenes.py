@@ -223,11 +223,11 @@ def a_join_names_a_healthy_rank_too(history):
     a_join(history, 5.1, [1, 2])
 
 
-def a_join_names_a_rank_that_opened_its_store(history, after_seconds, why="slow sync"):
+def a_join_names_a_rank_that_opened_its_store(history, after_seconds, why="slow sync", lasting=10):
     a_join(history, 5.1, [1, 2])
     start, settings, stop = (it | {"t": it["t"] + 1} for it in history.records["joiner"])
     opened = history.ended + after_seconds
-    before = {"is": why, "began": start["t"], "ended": opened, "t": opened}
+    before = {"is": why, "began": max(start["t"], opened - lasting), "ended": opened, "t": opened}
     after = {"is": "shared", "boot": "", "files": [["/memfd:coscatter-pool", 0, "open"]], "t": opened}
     history.records["other"] = [start | {"rank": 2}, settings, before, after, stop | {"ranks": [1]}]
     history.faults[0]["joiners"].append("other")
@@ -246,6 +246,11 @@ def a_join_names_a_rank_that_had_opened_its_store_in_time(history):
 @breaks("J")
 def a_join_names_a_rank_that_was_slow_to_open_a_store_on_a_quick_disk(history):
     a_join_names_a_rank_that_opened_its_store(history, 4.6, why="no reason")
+
+
+@breaks("J")
+def a_join_names_a_rank_that_was_slower_to_open_its_store_than_a_slow_sync_explains(history):
+    a_join_names_a_rank_that_opened_its_store(history, 4.6, lasting=0.01)
 
 
 @breaks("D")

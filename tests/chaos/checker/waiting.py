@@ -14,11 +14,14 @@ def is_late(process, began, ended, allowed):
     return ended > began + allowed + LATE_SECONDS + stalled
 
 
-def was_opening_its_store(process, time):
-    """Whether a slow sync had held it up. A rank makes its pool once its store is open, and only then announces itself."""
-    seen = [it["files"] for it in process.events["shared"] if it["t"] <= time]
-    has_pool = any(name.endswith("coscatter-pool") for files in seen for name, *_ in files)
-    return not has_pool and any(it["began"] < time for it in process.events["slow sync"])
+def was_opening_its_store(history, process, time):
+    """Whether only the machine's stalls had kept it from announcing itself. It does that once it has made its pool."""
+    has_pool = lambda seen: any(name.endswith("coscatter-pool") for name, *_ in seen["files"])
+    # One that gave up first had not got that far by its end.
+    end = max(it["t"] for it in process.all)
+    opened = min((it["t"] for it in process.events["shared"] if has_pool(it)), default=end)
+    was_held_up = any(it["began"] < time for it in process.events["slow sync"])
+    return was_held_up and time < opened <= time + history.stalled(process.started, opened)
 
 
 def also_missing(history, fault, time):
@@ -27,7 +30,7 @@ def also_missing(history, fault, time):
         it.rank
         for it in history.processes
         if it.name in fault["joiners"]
-        and (it.started + it.settings["join timeout"] <= time or was_opening_its_store(it, time - POST_SECONDS))
+        and (it.started + it.settings["join timeout"] <= time or was_opening_its_store(history, it, time - POST_SECONDS))
     } - {*fault["ranks"]}
 
 

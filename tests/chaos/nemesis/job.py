@@ -1,6 +1,7 @@
 """The processes of the job under test, and what their records say so far."""
 
 import contextlib
+import itertools
 import json
 import os
 import secrets
@@ -98,7 +99,7 @@ class Job:
         self.disks = [Disk() for _ in self.ranks]
         stored = topology.scenes and topology.durability == "stored"
         self.valves = [Valve(self.disks[it].folder, RECORDS / f"{it}.syncs") for it in self.ranks if stored]
-        self.snapshots = [[] for _ in self.ranks]
+        self.snapshots, self.old_disks = [[] for _ in self.ranks], itertools.count()
         self.settings = {
             "SIZE": len(self.ranks),
             "SEEDS": ",".join(f"{machine.address}:7000" for machine in self.seeds),

@@ -43,6 +43,8 @@ WRITES = {"setattr", "mkdir", "unlink", "rmdir", "rename", "write", "fsync", "cr
 FAILURES = {"writes": WRITES, "syncs": {"fsync"}, "writes and reads": WRITES | {"read"}, "reads": {"read"}}
 # The disk behind is in memory, and syncs in milliseconds. But a busy machine can hold up the kernel's threads for a second.
 USUAL_SYNC_SECONDS = 0.05
+# A sync that is slow because the rank has written much is the rank's own doing.
+LEAST_BYTES_PER_SECOND = 4e6
 
 
 def mount(folder):
@@ -72,6 +74,7 @@ class Valve:
         self.failing, self.sync_seconds = set(), 0
         self.syncs_left = 0  # before it begins to fail
         self.room_bytes, self.used_bytes = None, 0  # by which files may still grow, if that is limited
+        self.unsynced_bytes = 0
         self.nodes, self.lookups, self.listings = {}, {}, {}
         self.device = mount(self.folder)
         threading.Thread(target=self._serve, daemon=True).start()
@@ -186,6 +189,7 @@ class Valve:
             if self.used_bytes + growth > room:
                 raise OSError(errno.ENOSPC, "the disk is full")
             self.used_bytes += growth
+        self.unsynced_bytes += len(body) - 40
         return struct.pack("I4x", os.pwrite(handle, body[40:], offset))
 
     def fallocate(self, node, body):
@@ -193,10 +197,11 @@ class Valve:
 
     def fsync(self, node, body):
         began, (handle, only_data) = time.time(), struct.unpack_from("QI", body)
+        due, self.unsynced_bytes = began + USUAL_SYNC_SECONDS + self.unsynced_bytes / LEAST_BYTES_PER_SECOND, 0
         (os.fdatasync if only_data else os.fsync)(handle)
-        if (ended := time.time()) > began + USUAL_SYNC_SECONDS:
+        if (ended := time.time()) > due:
             with open(self.log, "a") as log:
-                print(json.dumps({"began": began + USUAL_SYNC_SECONDS, "ended": ended}), file=log)
+                print(json.dumps({"began": due, "ended": ended}), file=log)
         return b""
 
     def release(self, node, body):

@@ -2,6 +2,7 @@
 
 mod fragments;
 mod hedges;
+mod pace;
 mod queues;
 mod stalls;
 

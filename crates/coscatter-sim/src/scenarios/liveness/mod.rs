@@ -2,6 +2,7 @@
 
 mod absences;
 mod cuts;
+mod deep_tree;
 mod long_fetches;
 mod pauses;
 mod spinning;
