@@ -189,7 +189,7 @@ At afc9ede it was 15 to 27 s in 5 of 8 jobs, and over 90 s in 3.
 
 **Cause.** Not traced. Probably each new connection is sent all the old frames again, which fill the queue, so that it is given up after 5 s like the last.
 
-**Still open.** No fix was tried. `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` shows late news in that round, but only of seconds. No test shows the minutes.
+**Still open.** No fix was tried. `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` shows late news in that round, but only of seconds. No test shows the minutes. [A later trace](bug-news-behind-a-deep-queue.md) points to the test's shaper for those.
 
 ## Many senders to one slow host
 

@@ -4,7 +4,7 @@ A reading of the history found these to have been loosened. None of them had hid
 
 | what had been lost | now |
 |---|---|
-| Since the flatter tree, no fault test had three levels of hosts. | `deep_tree.rs` kills, pauses and cuts each level among 274 hosts, within the promised times. |
+| Since the flatter tree, no fault test had three levels of hosts. | `deep_tree.rs` kills, pauses and cuts each level among 274 hosts, within the promised times. By hand, 26 seeds of five fault mixes passed at that size too. |
 | That tree also let a parent have 4 more frames for each child beyond 8. | Unchanged. It is a count and no fault test, and each child must be sent those frames. |
 | `KEPT_PACE` had no test. | The channel's `tests/pace.rs`. Both tests fail with that constant at 0. |
 | `a_successor_that_is_vouched_for_needs_no_room` went with its setting. | It can't come back. `takeovers.rs` has the case that needs no room, and an expected failure for the one that does. |

@@ -1,0 +1,46 @@
+//! News and recoveries on links that are full: of what was sent before one slowed, or of the ranks' own posts.
+
+use crate::scenarios::*;
+
+/// Host 3's link slows from 1000 to 1 Mbit/s among large rounds, and rank 5 is killed a second later.
+fn time_until_a_death_is_heard_behind_a_deep_queue() -> Duration {
+    let size = Size { hosts: 7, writes: 200_000, policy: Policy::Adaptive, planted: None };
+    let mut scenario = size.scenario((0..7).collect());
+    (scenario.cells, scenario.job_config.budget_bytes) = (2_000_000, 256 << 20);
+    scenario.hardware.link_bytes_per_s = 125_000_000;
+    let mut trial = Trial::start(scenario).unwrap();
+    for _ in 0..3 {
+        let round = trial.call();
+        trial.commit(round).unwrap();
+    }
+    trial.job.net.machines[3].link_lag = 999;
+    let round = trial.call();
+    trial.pass(ms(1000));
+    trial.job.kill(5);
+    let have_heard = |job: &Job| job.judge.witnesses.iter().all(|it| !it.is_alive || it.decided >= round);
+    trial.until("a failure", have_heard).unwrap()
+}
+
+/// The news waits for the queue to drain. If it never came, this would fail with another message.
+#[test]
+#[should_panic(expected = "heard late")]
+fn known_issue_a_death_is_heard_late_behind_a_link_that_slows_from_1000_to_1_mbit() {
+    let took = time_until_a_death_is_heard_behind_a_deep_queue();
+    assert!(took < ms(1000), "heard late: {took:?}");
+}
+
+/// The simulator gives posts no time on a link. Real ones fill half of a seed's 2 Mbit/s, and so prolong the recovery.
+#[test]
+#[should_panic(expected = "bytes a second")]
+fn known_issue_members_that_wait_for_a_recovery_leave_most_of_a_slow_link_to_the_seed_free() {
+    let mut trial = Trial::for_counting(40, 1, Policy::Adaptive, 64 << 20).unwrap();
+    // It stands for a rank whose answer to the membership check is late.
+    trial.job.set_paused(39, true);
+    trial.job.kill(28);
+    restart(&mut trial.job, 28, Fate::Intact, false);
+    trial.pass(ms(1000));
+    trial.job.net.posted_bytes = 0;
+    trial.pass(ms(6000));
+    let each_second = trial.job.net.posted_bytes / 6;
+    assert!(each_second < 250_000 / 5, "{each_second} bytes a second");
+}
