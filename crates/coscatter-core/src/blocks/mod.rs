@@ -393,6 +393,8 @@ impl Results {
         let was_fetched = self.repair.end_sealing(mail.now, id, result.is_ok());
         if result.is_err() {
             self.make_room(mail, id, was_fetched);
+        } else if was_fetched || self.checkpoints.is_sealing(id) {
+            self.shortage.stored();
         }
         match result {
             Ok(()) => self.block_store.mark_sealed(id),

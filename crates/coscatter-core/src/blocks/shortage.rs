@@ -21,17 +21,27 @@ pub(super) struct Shortage {
     /// No round has been failed for that refusal yet.
     is_news: bool,
     has_progress: bool,
+    /// The records that have come since the disk last answered for a block, and the most of them that it has refused.
+    records: u64,
+    refused_records: u64,
     warned: Option<(Cause, Time)>,
 }
 
 impl Shortage {
     pub fn refused(&mut self, error: &str) {
         (self.error, self.is_news) = (Some(error.to_owned()), true);
+        self.refused_records = self.refused_records.max(std::mem::take(&mut self.records));
     }
 
-    /// A fetched record has come. For a disk that refuses them they come again and again, which is no progress.
+    /// The disk has taken a fetched block.
+    pub fn stored(&mut self) {
+        (self.records, self.refused_records, self.has_progress) = (0, 0, true);
+    }
+
+    /// A fetched record has come. For a disk that refuses them they come again and again, so only getting further is progress.
     pub fn note_record(&mut self) {
-        self.has_progress |= self.error.is_none();
+        self.records += 1;
+        self.has_progress |= self.records > self.refused_records;
     }
 
     pub fn take_progress(&mut self) -> bool {

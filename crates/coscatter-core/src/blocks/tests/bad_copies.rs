@@ -153,3 +153,20 @@ fn a_stray_copy_from_before_a_shrink_goes_when_a_neighbour_has_no_room_and_its_h
         asker.results.work(&mut asker.mail, false);
     }
 }
+
+#[test]
+fn fetching_is_no_progress_while_the_disk_refuses_the_blocks_and_is_again_once_it_takes_them() {
+    let mut asker = Asker::among(2, 4, 1, Durability::Stored);
+    // It moves one block at a time.
+    let _little = coscatter_os::Allowance::of(1 << 20);
+    let mut fetch_one = |result: Result<(), String>| {
+        let fetch = asker.fetches()[0];
+        asker.receive(fetch, true);
+        let has_progress = asker.results.take_progress();
+        asker.results.sealed(&mut asker.mail, fetch.1, &result);
+        asker.results.take_progress();
+        has_progress
+    };
+    let full = || Err("full".to_owned());
+    assert_eq!([full(), full(), Ok(()), Ok(())].map(&mut fetch_one), [true, false, false, true]);
+}
