@@ -58,6 +58,11 @@ pub(super) struct Loads {
     wanted: BTreeMap<BlockId, Vec<(Rank, Message, Time)>>,
     queue: VecDeque<BlockId>,
     building: Option<(BlockId, Assembly)>,
+    began: Time,
+    /// The cached block's turn lasts as long as its build did, so readers of two blocks spend at most half their time on loads.
+    turn_ends: Time,
+    /// A reader will be back for more of it, so the next build waits for that turn's end.
+    is_cache_in_use: bool,
 }
 
 impl Loads {
@@ -70,12 +75,21 @@ impl Loads {
     }
 
     pub fn can_begin(&self) -> bool {
-        self.building.is_none() && !self.queue.is_empty()
+        self.building.is_none() && !self.queue.is_empty() && !self.is_cache_in_use
+    }
+
+    pub fn note_cached_read(&mut self, now: Time, has_more: bool) {
+        self.is_cache_in_use = has_more && now < self.turn_ends;
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         let look_at = self.in_line.front().map(|_| self.look_at);
-        self.wanted.values().filter_map(|reads| Some(reads.first()?.2)).chain(look_at).min()
+        self.wanted
+            .values()
+            .filter_map(|reads| Some(reads.first()?.2))
+            .chain(look_at)
+            .chain(self.is_cache_in_use.then_some(self.turn_ends))
+            .min()
     }
 
     fn take_asked(&mut self, id: BlockId) -> Option<Load> {
@@ -244,7 +258,11 @@ impl Results {
 
     /// Goes on with the block that is being built, or begins the next.
     pub(super) fn build(&mut self, mail: &mut Mail, quantum: &mut Quantum) {
-        if let Some(id) = self.loads.queue.pop_front_if(|_| self.loads.building.is_none()) {
+        self.loads.is_cache_in_use &= mail.now < self.loads.turn_ends;
+        if self.loads.can_begin()
+            && let Some(id) = self.loads.queue.pop_front()
+        {
+            self.loads.began = mail.now;
             // The bound has room for one copy.
             self.block_store.cached = None;
             self.loads.building = Some((id, Assembly::building(&self.recycler)));
@@ -276,6 +294,8 @@ impl Results {
     /// A build has ended. Without a block, that has expired, been set aside, or failed to load.
     fn built(&mut self, mail: &mut Mail, id: BlockId, block: Option<Block>) {
         self.loads.stop_building();
+        self.loads.turn_ends =
+            mail.now + mail.now.saturating_sub(self.loads.began).min(self.settings.timeout / 4);
         // Its readers ask again, and must not have it loaded at once.
         let is_put_off = block.is_none() && self.block_store.is_stored(id);
         match block {

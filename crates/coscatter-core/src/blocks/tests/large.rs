@@ -221,3 +221,37 @@ fn a_rank_loads_its_own_blocks_while_it_waits_for_an_epoch_and_gives_none_up_mea
     assert_whole(&asker, own);
     assert_eq!(asker.results.block_store.stored().count(), 3);
 }
+
+#[test]
+fn two_long_reads_of_blocks_on_the_disk_do_not_have_them_loaded_again_for_each_chunk() {
+    const CHUNKS: u64 = 100;
+    let mut holder = Asker::among(2, 2, 1, Durability::Stored);
+    let (all, first) = (records(&holder), holder.fetches());
+    holder.serve_all(first);
+    let read = |holder: &mut Asker, nonce: u64| {
+        let block = BlockId { round: Round(1 + nonce % 2), ..holder.record.block(Rank(1)) };
+        let places = Words::new(&vec![5; holder.settings.job_config.read_values()], 0);
+        let read = encode(&Message::Read { nonce, block, components: 1, places });
+        holder.results.handle(&mut holder.mail, Rank(0), &read).unwrap();
+    };
+    (0..2).for_each(|nonce| read(&mut holder, nonce));
+    let (mut answers, mut builds) = (0, 0);
+    while answers < CHUNKS {
+        holder.mail.now += Duration::from_millis(1);
+        while let Some(DiskRequest::Load(id, first)) = holder.results.block_store.disk.pop_front() {
+            builds += u64::from(first == 0);
+            holder.results.loaded(&mut holder.mail, id, Ok(batch(&all, first)));
+        }
+        // A reader's next question comes a turn after its answer.
+        let replies = std::mem::take(&mut holder.mail.own);
+        holder.results.work(&mut holder.mail, false);
+        for reply in replies {
+            let Ok(Message::Values(nonce, _)) = decode(&Topic::read(&reply).unwrap().1) else {
+                panic!("refused")
+            };
+            answers += 1;
+            read(&mut holder, nonce + 2);
+        }
+    }
+    assert!((2..CHUNKS / 4).contains(&builds), "{builds} builds");
+}
