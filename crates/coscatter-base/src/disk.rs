@@ -29,6 +29,8 @@ pub enum DiskRequest {
     SetAside(BlockId),
     /// Forget a sealed block of another history, and leave its bytes to the user for good.
     Orphan(BlockId),
+    /// Give back the room of the removed blocks, whose files the store may have kept for later ones.
+    Trim,
     /// Delete the damaged files: every rank has all that it must hold, durably.
     DropDamaged,
     /// Leave the damaged files to the user for good: they may be all that is left of something.

@@ -160,7 +160,10 @@ impl Disk {
                 self.image.damaged.clear();
                 None
             }
-            DiskRequest::CheckBlocks | DiskRequest::LookBeside | DiskRequest::ReleaseAnnexed => None,
+            DiskRequest::Trim
+            | DiskRequest::CheckBlocks
+            | DiskRequest::LookBeside
+            | DiskRequest::ReleaseAnnexed => None,
             DiskRequest::Reread => {
                 self.flaws.retain(|id, _| self.image.sealed.contains_key(id));
                 self.findings.extend(self.flaws.iter().map(|(&id, flaw)| match flaw {

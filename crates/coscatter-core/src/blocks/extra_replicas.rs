@@ -1,13 +1,13 @@
 //! Gives up the copies that an earlier placement of the ranks has left behind.
 //!
 //! Those in annexed stores go as soon as they can. Stray ones on this rank's own disk stay until they expire, unless
-//! room is short. Invariant: a copy of a kept block goes only after both its proper holders have said, in this epoch
+//! their room is needed. Invariant: a copy of a kept block goes only after both its proper holders have said, in this epoch
 //! and in answer to one question, that they have it sound; or after all ranks have caught up with no block lost.
 
 use super::Results;
 use super::message::Message;
 use super::repair::RETRY_GAP;
-use coscatter_base::{BlockId, DiskRequest, EpochId, Rank, Time};
+use coscatter_base::{BlockId, DiskRequest, Durability, EpochId, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct ExtraReplicas {
     /// The blocks that annexed stores still have.
     annexed: BTreeSet<BlockId>,
-    /// A disk that this rank may share has refused a block in this epoch.
-    is_room_short: bool,
+    /// A disk that this rank may share has refused a block in this epoch, or a checkpoint has begun.
+    needs_room: bool,
     polls: BTreeMap<BlockId, Poll>,
     /// When the holders are asked next.
     pub wake_at: Option<Time>,
@@ -41,7 +41,17 @@ impl Results {
     pub(super) fn give_room(&mut self) {
         // Without their room a rank may never catch up, and so nobody may ever hear whether a block is lost.
         self.block_store.release_withheld(self.has_lost_any());
-        self.extra_replicas.is_room_short = true;
+        self.trim();
+        self.shed_strays();
+    }
+
+    pub(super) fn trim(&mut self) {
+        let is_stored = self.settings.job_config.durability == Durability::Stored;
+        self.block_store.disk.extend(is_stored.then_some(DiskRequest::Trim));
+    }
+
+    fn shed_strays(&mut self) {
+        self.extra_replicas.needs_room = true;
         if self.strays().next().is_some() {
             self.extra_replicas.wake_at.get_or_insert(Time::ZERO);
         }
@@ -49,7 +59,7 @@ impl Results {
 
     /// The copies on this rank's own disk that should go.
     fn strays(&self) -> impl Iterator<Item = BlockId> {
-        let holders = self.holders.as_ref().filter(|_| self.extra_replicas.is_room_short);
+        let holders = self.holders.as_ref().filter(|_| self.extra_replicas.needs_room);
         let is_stray =
             move |id: &BlockId| holders.is_some_and(|it| !it.must_hold(self.settings.rank, id.owner));
         self.block_store.stored().filter(is_stray).filter(|&id| self.commit_state.keeps(id))
@@ -66,6 +76,10 @@ impl Results {
 
     /// Asks the proper holders about each copy that should go, if it is time.
     pub(super) fn poll_holders(&mut self, mail: &mut Mail) {
+        // The room that users leave for checkpoints is for two copies of the last one, and no more.
+        if std::mem::take(&mut self.block_store.has_begun_checkpoint) {
+            self.shed_strays();
+        }
         if self.extra_replicas.wake_at.take_if(|at| *at <= mail.now).is_none() {
             return;
         }
@@ -97,7 +111,7 @@ impl Results {
         poll.get_mut().unanswered.retain(|&holder| holder != from);
         poll.get_mut().is_held &= is_held;
         if poll.get().unanswered.is_empty() && poll.remove().is_held {
-            if self.extra_replicas.is_room_short && !holders.must_hold(self.settings.rank, id.owner) {
+            if self.extra_replicas.needs_room && !holders.must_hold(self.settings.rank, id.owner) {
                 self.block_store.remove_stored(id);
             }
             self.drop_annexed(|it| it == id);

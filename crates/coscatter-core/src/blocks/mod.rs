@@ -134,6 +134,10 @@ impl Results {
             self.give_room();
         }
         self.block_store.prune(&commit_state, false);
+        // A small part of the next checkpoint would take the room of a large part's file.
+        if self.commit_state.checkpoint().is_some_and(|last| commit_state.checkpoint() != Some(last)) {
+            self.trim();
+        }
         self.note_surplus(&commit_state);
         self.repair.reconcile(&commit_state, &mut self.block_store);
         self.commit_state = commit_state;

@@ -20,8 +20,8 @@ impl Job {
             }
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
             DiskRequest::Load(..) | DiskRequest::LoadOne(..) => self.cue(pid, Cue::Load),
-            // Nothing deletes a simulated file while its rank runs.
-            DiskRequest::CheckBlocks => return Ok(()),
+            // Nothing deletes a simulated file while its rank runs, and none is kept for reuse.
+            DiskRequest::CheckBlocks | DiskRequest::Trim => return Ok(()),
             DiskRequest::LookBeside => {
                 self.give(pid, Event::Disk(self.processes[pid].disk.look_beside()));
                 return Ok(());

@@ -309,6 +309,7 @@ impl Store {
                 DiskRequest::Discard(id) => self.files.discard(&self.folder, id),
                 DiskRequest::SetAside(id) => self.files.set_aside(&self.folder, &mut self.quarantine, id),
                 DiskRequest::Orphan(id) => self.files.orphan(&self.folder, &mut self.quarantine, id),
+                DiskRequest::Trim => self.files.remove_spares(&self.folder),
                 DiskRequest::DropDamaged => self.settle_damaged(Quarantine::delete),
                 DiskRequest::KeepDamaged => self.settle_damaged(Quarantine::keep),
                 DiskRequest::Save(state) => {

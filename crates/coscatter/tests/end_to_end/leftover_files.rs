@@ -1,7 +1,8 @@
-//! The files of a store that a resize leaves behind stay as long as the job may need them, and no longer.
+//! The files that a resize, a move or an old checkpoint leaves behind stay as long as the job may need them, and no longer.
 
 use crate::harness::processes::Job;
-use crate::harness::rank::Got;
+use crate::harness::rank::{Got, Order};
+use crate::harness::saving::Saving;
 use crate::harness::wait_until;
 use rustix::process::Resource;
 use std::fs;
@@ -17,9 +18,9 @@ fn about_to_shrink() -> Job {
     job
 }
 
-/// How many files of blocks the store of the old rank 3 has, whole or set aside.
-fn left_behind(job: &Job) -> usize {
-    job.files(3)
+/// How many files of blocks a rank's store has, whole or set aside.
+fn block_files(job: &Job, rank: usize) -> usize {
+    job.files(rank)
         .iter()
         .filter(|(path, _)| path.file_name().unwrap().to_str().unwrap().contains("block-"))
         .count()
@@ -40,11 +41,11 @@ fn a_resize_keeps_the_old_copies_until_the_new_holders_have_theirs() {
     job.spawn(2);
     wait_until(|| job.log(1).contains("cannot store them"));
     // Rank 2's block is with its two holders. Rank 3's own is not, since it falls to ranks 0 and 1.
-    wait_until(|| left_behind(&job) < 2);
-    assert_eq!(left_behind(&job), 1);
+    wait_until(|| block_files(&job, 3) < 2);
+    assert_eq!(block_files(&job, 3), 1);
     job.limit(&[1], Resource::Fsize, None);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
-    wait_until(|| left_behind(&job) == 0);
+    wait_until(|| block_files(&job, 3) == 0);
 }
 
 #[test]
@@ -53,5 +54,28 @@ fn a_file_that_a_crash_left_unfinished_goes_from_an_annexed_store() {
     let (_, bytes) = job.files(3).into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     fs::write(job.store(3).join("block-0123456789abcdef"), &bytes[..1000]).unwrap();
     job.restart(&job.all());
-    wait_until(|| left_behind(&job) == 0);
+    wait_until(|| block_files(&job, 3) == 0);
+}
+
+fn take_checkpoint(job: &Job, step: u64) -> Got {
+    job.ask(&job.all(), Order::Saving(Saving::Save(step, 10_000, Vec::new())))
+}
+
+#[test]
+fn the_files_of_a_checkpoint_that_has_expired_take_no_room() {
+    let job = Job::start(&[2], &[]);
+    (1..=2).for_each(|step| assert_eq!(take_checkpoint(&job, step), Got::Done));
+    wait_until(|| block_files(&job, 0) + block_files(&job, 1) == 4);
+}
+
+#[test]
+fn copies_from_an_earlier_placement_make_way_for_a_checkpoint_before_any_disk_is_full() {
+    let mut job = Job::start(&[1; 4], &[]);
+    job.commit(1);
+    job.kill(&job.all());
+    job.hosts = [0, 0, 2, 2].map(|rank| job.hosts[rank].clone()).into();
+    job.restart(&job.all());
+    assert_eq!(block_files(&job, 1), 3);
+    assert_eq!(take_checkpoint(&job, 1), Got::Done);
+    wait_until(|| block_files(&job, 1) == 4);
 }
