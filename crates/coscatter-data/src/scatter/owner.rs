@@ -18,6 +18,10 @@ use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+/// Beyond so many pieces at a time, each is charged so much for its places in queues that double.
+const FREE_PIECES: usize = 16;
+const QUEUED_BYTES: usize = 256;
+
 /// The most values in a piece. Control waits behind a message, and a slow link takes a while over a long one.
 const PIECE_ENTRIES: usize = 7 << 10;
 /// From one entry for so many slots on, it is quicker to write a whole bucket than to look for the touched slots.
@@ -274,8 +278,7 @@ impl Owner {
         }
         self.counted = self.counted.saturating_add(counted);
         self.fill_in(context, at, offset)?;
-        self.arrived(at, width, bytes);
-        Ok(())
+        self.arrived(at, width, bytes)
     }
 
     /// If all the results of moved ranges have come, the rest of those is untouched. True if there was any.
@@ -304,13 +307,18 @@ impl Owner {
             if self.is_stored {
                 piece.encode(context.spec.ty, &Run::default(), &mut bytes);
             }
-            self.arrived(at, piece.width, bytes.into());
+            self.arrived(at, piece.width, bytes.into())?;
         }
         Ok(())
     }
 
     /// The next `width` values of range `at` have come.
-    fn arrived(&mut self, at: usize, width: u64, bytes: Bytes) {
+    fn arrived(&mut self, at: usize, width: u64, bytes: Bytes) -> Result<(), ExchangeError> {
+        // A turn has room for a few pieces in the queues to the disk. Sparse tiles make many, each smaller than its place there.
+        if self.to_store.len() >= FREE_PIECES {
+            Allowance::take(QUEUED_BYTES)
+                .ok_or(ExchangeError::NoMemory(self.to_store.len() * QUEUED_BYTES))?;
+        }
         let Awaited { owner, rest, .. } = &mut self.ranges[at];
         let lacking = self.lacking.get_mut(owner).expect("each range is of a block that is kept here");
         (rest.start, *lacking) = (rest.start + width, *lacking - width);
@@ -318,6 +326,7 @@ impl Owner {
             self.to_store.push_back(ToStore::Piece(*owner, bytes));
             self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(*owner)));
         }
+        Ok(())
     }
 
     pub fn is_done(&self) -> bool {

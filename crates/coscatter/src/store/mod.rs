@@ -250,7 +250,11 @@ impl Store {
 
     /// Carries out requests in order. Seals with only other blocks' records between them are a group commit:
     /// the disk is given all those blocks before the first is waited for, and they share one sync of the folder.
-    fn carry_out(&mut self, requests: Vec<DiskRequest>, reply: &mut impl FnMut(DiskReply)) {
+    fn carry_out(
+        &mut self,
+        requests: impl IntoIterator<Item = DiskRequest>,
+        reply: &mut impl FnMut(DiskReply),
+    ) {
         let mut sealed = Vec::new();
         for request in requests {
             if !matches!(&request, DiskRequest::Append(id, _) | DiskRequest::Seal(id) if !sealed.contains(id))

@@ -95,7 +95,7 @@ impl Shared {
             let reply = &mut |reply| (self.report)(Ok(reply));
             store.check_standing()?;
             // In this order, nothing that was asked for after a move counts as stored.
-            let requests = self.backlog.take();
+            let requests = self.backlog.take().into_iter().flatten();
             store.folder.follow_path();
             store.files.batch_bytes = self.batch_bytes.load(Relaxed);
             store.carry_out(requests, reply);
@@ -131,7 +131,7 @@ impl Shared {
         // The path to a store in memory may cross a disk.
         store.folder.seems_in_place().then_some(())?;
         store.files.batch_bytes = self.batch_bytes.load(Relaxed);
-        let requests = self.backlog.take_light(LIGHT_BYTES)?;
+        let requests = self.backlog.take_light(LIGHT_BYTES)?.into_iter().flatten();
         growing_a_file(|| store.carry_out(requests, &mut |reply| (self.report)(Ok(reply))));
         Some(())
     }

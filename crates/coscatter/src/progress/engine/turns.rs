@@ -20,6 +20,9 @@ use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+/// A longer list could take more address space than a turn has.
+const MOST_FOR_DISK: usize = 1024;
+
 /// How long a rank that is done may spend on sending its last frames.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 /// So many ranks of a host wake a late one no more often than the end of a doze does.
@@ -281,7 +284,12 @@ impl Engine {
                     }
                     self.net.post(to, message);
                 }
-                Action::Disk(request) => self.for_disk.push(request),
+                Action::Disk(request) => {
+                    self.for_disk.push(request);
+                    if self.for_disk.len() == MOST_FOR_DISK {
+                        self.hand_to_store();
+                    }
+                }
                 Action::Notice(notice) => {
                     // A caller may exit as soon as it has its answer.
                     if std::mem::take(&mut has_sent) {

@@ -124,3 +124,14 @@ fn a_store_in_memory_answers_small_requests_on_the_asking_thread_and_all_in_orde
         assert_eq!(thread == std::thread::current().id(), round == 1);
     }
 }
+
+#[test]
+fn very_many_records_wait_in_order_and_in_no_large_allocation() {
+    let (backlog, record) = (backlog::Backlog::default(), |nth: u32| Bytes::from(nth.to_le_bytes().to_vec()));
+    (0..50_000).for_each(|nth| _ = backlog.add(vec![Append(id(1), record(nth))]));
+    let lists = backlog.take();
+    assert!(lists.iter().all(|list| list.capacity() * size_of::<DiskRequest>() <= 128 << 10));
+    let records =
+        lists.into_iter().flatten().map(|it| if let Append(_, bytes) = it { bytes } else { panic!() });
+    assert!(records.eq((0..50_000).map(record)));
+}

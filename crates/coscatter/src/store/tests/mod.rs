@@ -38,7 +38,7 @@ pub(super) fn open(folder: &Path) -> (Store, Found) {
 /// Each reply in a few words.
 pub(super) fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Vec<String> {
     let mut replies = Vec::new();
-    store.carry_out(requests.into_iter().collect(), &mut |reply| {
+    store.carry_out(requests, &mut |reply| {
         replies.push(match reply {
             DiskReply::Saved(Ok(())) => "saved".into(),
             DiskReply::Sealed(id, Ok(())) => format!("sealed {}", id.round),
