@@ -27,7 +27,8 @@ pub struct Label {
 pub(crate) struct BlockStore {
     /// This rank's own blocks.
     pub(super) blocks: BTreeMap<BlockId, Arc<Block>>,
-    /// Its blocks beyond `keep`, of rounds that a checkpoint pins or an earlier start kept. The memory bound has no room for them.
+    /// Its blocks beyond `keep`, of rounds that a checkpoint pins or an earlier start kept, and those of a smaller job.
+    /// The memory bound has no room for them.
     pub(super) surplus: BTreeSet<BlockId>,
     /// The copy, or the surplus block, that was read last.
     pub(super) cached: Option<(BlockId, Arc<Block>)>,

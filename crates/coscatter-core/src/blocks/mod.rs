@@ -103,6 +103,11 @@ impl Results {
         }
     }
 
+    /// The stored blocks may be of a smaller job, so none is loaded before it is known to fit.
+    pub fn allow_resize(&mut self) {
+        self.loads = Loads::default();
+    }
+
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, commit_state: Arc<CommitState>) {
         self.block_store.prune(&commit_state, true);
@@ -146,7 +151,11 @@ impl Results {
 
     fn note_surplus(&mut self, commit_state: &CommitState) {
         let surplus = commit_state.kept().iter().rev().skip(self.settings.job_config.keep as usize);
+        // The blocks of a job that was smaller are larger than those that the memory bound counts.
+        let of_fewer =
+            commit_state.kept().iter().filter(|record| record.ranks < self.settings.job_config.size);
         self.block_store.surplus = surplus
+            .chain(of_fewer)
             .chain(commit_state.pinned())
             .filter(|record| self.settings.rank.0 < record.ranks)
             .map(|record| record.block(self.settings.rank))

@@ -170,3 +170,16 @@ fn fetching_is_no_progress_while_the_disk_refuses_the_blocks_and_is_again_once_i
     let full = || Err("full".to_owned());
     assert_eq!([full(), full(), Ok(()), Ok(())].map(&mut fetch_one), [true, false, false, true]);
 }
+
+#[test]
+fn a_job_that_has_grown_catches_up_without_loading_its_old_blocks() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (record, mut commit_state) = (Record { ranks: 1, ..asker.record }, CommitState::default());
+    commit_state.push(Outcome::Committed(record), 4);
+    let (holders, stored) = (asker.results.holders.take().unwrap(), [record.block(Rank(0))].into_iter());
+    asker.results = Results::new(&asker.settings, BlockStore::new(stored), Recycler::default());
+    asker.results.allow_resize();
+    asker.results.start(&mut asker.mail, holders, commit_state.into());
+    asker.results.work(&mut asker.mail, false);
+    assert!(asker.results.has_caught_up() && asker.results.block_store.disk.is_empty());
+}
