@@ -19,6 +19,9 @@ use std::ops::Range;
 use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
+/// How many blocks that are out of reach are passed over for the index. Each can take a timeout.
+const MOST_UNAVAILABLE: usize = 3;
+
 /// A checkpoint that has committed. Its items are numbered from 0, in the order of the ranks that gave them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -189,20 +192,29 @@ impl World {
         Ok(index)
     }
 
-    /// Every block has the index. This rank's is the nearest.
+    /// Every block has the index. Those that this rank holds are the nearest.
     fn load_index(&self, record: &CheckpointRecord) -> Result<CheckpointIndex> {
         let mut asked = Asked::new(&self.engine.requests)?;
-        for owner in (0..record.ranks).map(|nth| Rank((self.rank.0 + nth) % record.ranks)) {
+        let roster = self.engine.requests.roster();
+        let is_held = |owner| roster.iter().any(|it| it.topology().holders(owner).any(|it| it == self.rank));
+        let mut owners =
+            Vec::from_iter((0..record.ranks).map(|nth| Rank((self.rank.0 + nth) % record.ranks)));
+        owners.sort_by_cached_key(|&owner| !is_held(owner));
+        let mut unavailable = Vec::new();
+        for owner in owners {
             asked.ask(record.block(owner), 0, 0..0)?;
             match asked.take() {
                 Err(Error::Lost { .. }) => {}
+                Err(error @ Error::Unavailable { .. }) if unavailable.len() < MOST_UNAVAILABLE => {
+                    unavailable.push(error)
+                }
                 label => {
                     return CheckpointIndex::of_label(record, &label?.0)
                         .map_err(|it| Error::Internal(it.to_string()));
                 }
             }
         }
-        Err(Error::Lost { round: record.round, owner: self.rank })
+        Err(unavailable.pop().unwrap_or(Error::Lost { round: record.round, owner: self.rank }))
     }
 
     /// Any `items` of a checkpoint, whichever ranks gave them. Not collective.

@@ -25,6 +25,7 @@ mod inputs;
 mod jobs;
 mod leftover_files;
 mod located;
+mod missing_blocks;
 mod on_demand;
 mod ordinary_users;
 mod output;
