@@ -58,7 +58,9 @@ pub(super) struct Loads {
     wanted: BTreeMap<BlockId, Vec<(Rank, Message, Time)>>,
     queue: VecDeque<BlockId>,
     building: Option<(BlockId, Assembly)>,
+    /// When that build began, and when it last asked the disk.
     began: Time,
+    asked_at: Time,
     /// The cached block's turn lasts as long as its build did, so readers of two blocks spend at most half their time on loads.
     turn_ends: Time,
     /// A reader will be back for more of it, so the next build waits for that turn's end.
@@ -276,7 +278,10 @@ impl Results {
         match assembly.work(quantum, drop) {
             Ok(None) => {
                 if let Some(first) = assembly.ask() {
+                    self.loads.asked_at = mail.now;
                     self.load(Load { id, first, purpose: Purpose::Build });
+                } else if mail.now > self.loads.asked_at + self.settings.timeout.saturating_mul(3) {
+                    self.loads.warn(id, "this rank's disk does not answer");
                 }
             }
             Ok(block) => self.built(mail, id, block),
