@@ -25,6 +25,9 @@ pub const AND_FOLLOWING: u64 = 1 << 63;
 /// How often the fetches that wait for address space are looked at.
 const LINE_GAP: Duration = Duration::from_millis(200);
 
+/// A cached block's turn lasts so many times as long as its build. Readers of two blocks then spend a fifth of their time on loads.
+const TURN_IN_BUILDS: u32 = 4;
+
 #[derive(Clone, Copy)]
 pub(super) struct Load {
     pub id: BlockId,
@@ -61,7 +64,7 @@ pub(super) struct Loads {
     /// When that build began, and when it last asked the disk.
     began: Time,
     asked_at: Time,
-    /// The cached block's turn lasts as long as its build did, so readers of two blocks spend at most half their time on loads.
+    /// Until when the cached block stays while it is in use.
     turn_ends: Time,
     /// A reader will be back for more of it, so the next build waits for that turn's end.
     is_cache_in_use: bool,
@@ -299,8 +302,8 @@ impl Results {
     /// A build has ended. Without a block, that has expired, been set aside, or failed to load.
     fn built(&mut self, mail: &mut Mail, id: BlockId, block: Option<Block>) {
         self.loads.stop_building();
-        self.loads.turn_ends =
-            mail.now + mail.now.saturating_sub(self.loads.began).min(self.settings.timeout / 4);
+        self.loads.turn_ends = mail.now
+            + (TURN_IN_BUILDS * mail.now.saturating_sub(self.loads.began)).min(self.settings.timeout / 4);
         // Its readers ask again, and must not have it loaded at once.
         let is_put_off = block.is_none() && self.block_store.is_stored(id);
         match block {
