@@ -47,8 +47,6 @@ pub(crate) struct BlockStore {
     unindexed: BTreeSet<BlockId>,
     /// Blocks that had expired when this process joined. After a restore that missed some stores, they may be the last whole results.
     pub(super) withheld: BTreeSet<BlockId>,
-    /// A checkpoint's block has begun since the last turn.
-    pub(super) has_begun_checkpoint: bool,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,

@@ -5,6 +5,7 @@
 //! and in answer to one question, that they have it sound; or after all ranks have caught up with no block lost.
 
 use super::Results;
+use super::loads::{Load, Purpose};
 use super::message::Message;
 use super::repair::RETRY_GAP;
 use coscatter_base::{BlockId, DiskRequest, Durability, EpochId, Rank, Time};
@@ -16,9 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct ExtraReplicas {
     /// The blocks that annexed stores still have.
     annexed: BTreeSet<BlockId>,
-    /// A disk that this rank may share has refused a block in this epoch, or a checkpoint has begun.
+    /// A disk that this rank may share has refused a block in this epoch, or a checkpoint has been called.
     needs_room: bool,
     polls: BTreeMap<BlockId, Poll>,
+    /// The holders have been asked since all of them caught up.
+    has_asked_all: bool,
     /// When the holders are asked next.
     pub wake_at: Option<Time>,
 }
@@ -57,6 +60,18 @@ impl Results {
         }
     }
 
+    /// Users leave room for two copies of the last checkpoint and no more, so strays go before the next begins.
+    /// True once all have gone that can.
+    pub fn make_room_for_checkpoint(&mut self) -> bool {
+        self.shed_strays();
+        let (has_strays, have_caught_up) = (self.strays().next().is_some(), self.has_loss().is_some());
+        let extra = &mut self.extra_replicas;
+        if has_strays && have_caught_up && !extra.has_asked_all {
+            extra.wake_at = Some(Time::ZERO);
+        }
+        !has_strays || (extra.has_asked_all && extra.polls.is_empty())
+    }
+
     /// The copies on this rank's own disk that should go.
     fn strays(&self) -> impl Iterator<Item = BlockId> {
         let holders = self.holders.as_ref().filter(|_| self.extra_replicas.needs_room);
@@ -76,33 +91,38 @@ impl Results {
 
     /// Asks the proper holders about each copy that should go, if it is time.
     pub(super) fn poll_holders(&mut self, mail: &mut Mail) {
-        // The room that users leave for checkpoints is for two copies of the last one, and no more.
-        if std::mem::take(&mut self.block_store.has_begun_checkpoint) {
-            self.shed_strays();
-        }
         if self.extra_replicas.wake_at.take_if(|at| *at <= mail.now).is_none() {
             return;
         }
         let commit_state = self.commit_state.clone();
         self.drop_annexed(|id| !commit_state.keeps(id));
-        let strays = Vec::from_iter(self.strays());
+        let (mut spare, have_caught_up) = (BTreeSet::from_iter(self.strays()), self.has_loss().is_some());
         let (Some(holders), extra) = (&self.holders, &mut self.extra_replicas) else { return };
-        for id in strays.into_iter().chain(extra.annexed.iter().copied()) {
-            extra.wake_at = Some(mail.now + RETRY_GAP);
-            if let Entry::Vacant(unasked) = extra.polls.entry(id) {
-                let unanswered = Vec::from_iter(holders.roster.topology().holders(id.owner));
-                for &holder in &unasked.insert(Poll { unanswered, is_held: true }).unanswered {
-                    mail.send(holder, Topic::Results, &Message::Check(holders.epoch, id));
-                }
+        spare.extend(&extra.annexed);
+        extra.wake_at = spare.first().map(|_| mail.now + RETRY_GAP);
+        if !extra.polls.is_empty() {
+            return;
+        }
+        extra.has_asked_all |= have_caught_up && extra.needs_room;
+        for id in spare {
+            let unanswered = Vec::from_iter(holders.roster.topology().holders(id.owner));
+            for &holder in &unanswered {
+                mail.send(holder, Topic::Results, &Message::Check(holders.epoch, id));
             }
+            extra.polls.insert(id, Poll { unanswered, is_held: true });
         }
     }
 
-    pub(super) fn answer_check(&self, mail: &mut Mail, from: Rank, epoch: EpochId, id: BlockId) {
-        let is_held = self.holders.as_ref().is_some_and(|it| it.epoch == epoch)
+    /// The disk may have failed since the file was last read, so it must first give the file's two ends.
+    pub(super) fn answer_check(&mut self, mail: &mut Mail, from: Rank, epoch: EpochId, id: BlockId) {
+        if self.holders.as_ref().is_some_and(|it| it.epoch == epoch)
             && !self.is_checking_files()
-            && self.block_store.is_sound(id);
-        mail.send(from, Topic::Results, &Message::Checked(epoch, id, is_held));
+            && self.block_store.is_sound(id)
+        {
+            self.load(Load { id, first: u64::MAX, purpose: Purpose::Check(from, epoch) });
+        } else {
+            mail.send(from, Topic::Results, &Message::Checked(epoch, id, false));
+        }
     }
 
     pub(super) fn hear_check(&mut self, from: Rank, epoch: EpochId, id: BlockId, is_held: bool) {

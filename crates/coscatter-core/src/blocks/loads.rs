@@ -10,7 +10,7 @@ use super::assembly::{Assembly, Quantum};
 use super::message::{Lack, Message, Nonce, Refusal};
 use super::replies::Replies;
 use coscatter_base::codec::encode;
-use coscatter_base::{BATCH_BYTES, Batch, BlockId, DiskRequest, Rank, Time};
+use coscatter_base::{BATCH_BYTES, Batch, BlockId, DiskRequest, EpochId, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use coscatter_data::combine::{Block, BlockError};
 use coscatter_os::Allowance;
@@ -42,6 +42,8 @@ pub(super) enum Purpose {
     Build,
     /// One record of a checkpoint.
     Restore(Rank),
+    /// To confirm a copy. It starts beyond the last record, and so brings none.
+    Check(Rank, EpochId),
     /// For a build that has ended early.
     Nothing,
 }
@@ -186,6 +188,9 @@ impl Results {
                 _ = mail.send(to, Topic::Results, &Message::NotFetched(nonce, lack))
             }
             Purpose::Restore(to) => self.loaded_to_restore(mail, (to, id, first), Err(lack)),
+            Purpose::Check(to, epoch) => {
+                _ = mail.send(to, Topic::Results, &Message::Checked(epoch, id, false))
+            }
             Purpose::Build => self.built(mail, id, None),
             Purpose::Nothing => {}
         }
@@ -197,7 +202,9 @@ impl Results {
                 DiskRequest::LoadFew(load.id, load.first - AND_FOLLOWING)
             }
             Purpose::Restore(_) => DiskRequest::LoadOne(load.id, load.first),
-            Purpose::Fetch(..) | Purpose::Build | Purpose::Nothing => DiskRequest::Load(load.id, load.first),
+            Purpose::Fetch(..) | Purpose::Check(..) | Purpose::Build | Purpose::Nothing => {
+                DiskRequest::Load(load.id, load.first)
+            }
         });
         self.loads.asked.push_back(load);
     }
@@ -239,6 +246,9 @@ impl Results {
                     false => records.into_iter().next().ok_or(Lack::Cannot),
                 };
                 self.loaded_to_restore(mail, (to, id, load.first), reply)
+            }
+            (Purpose::Check(to, epoch), _) => {
+                _ = mail.send(to, Topic::Results, &Message::Checked(epoch, id, self.block_store.is_sound(id)))
             }
             (Purpose::Build | Purpose::Nothing, _) => {}
         }

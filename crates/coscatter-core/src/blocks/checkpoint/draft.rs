@@ -31,7 +31,6 @@ impl Draft {
         window: u64,
     ) -> Draft {
         let (last, flush_gap) = (index.records(id.owner), (window / 4).max(1));
-        block_store.has_begun_checkpoint = true;
         block_store.append(id, label);
         if last == 0 {
             block_store.seal_fetched(id);
