@@ -18,6 +18,8 @@ const GAP: Duration = Duration::from_millis(200);
 pub(super) struct Fetch {
     pub id: BlockId,
     pub nonce: Nonce,
+    /// Not if this rank has a file that it only could not load just now.
+    pub is_for_disk: bool,
     holder: Rank,
     ends: Option<[Incarnation; 2]>,
     assembly: Assembly,
@@ -52,8 +54,19 @@ impl Fetch {
     ) -> Fetch {
         let (ends, nudge_at) = (mail.channels.ends(holder), is_awaited.then_some(mail.now + GAP));
         let (unwritten, refused_since, resume_at, end) = Default::default();
-        let mut fetch =
-            Fetch { id, nonce, holder, ends, assembly, unwritten, nudge_at, refused_since, resume_at, end };
+        let mut fetch = Fetch {
+            id,
+            nonce,
+            is_for_disk: true,
+            holder,
+            ends,
+            assembly,
+            unwritten,
+            nudge_at,
+            refused_since,
+            resume_at,
+            end,
+        };
         fetch.ask(mail);
         fetch
     }
@@ -109,7 +122,12 @@ impl Fetch {
     ) -> Option<End> {
         self.resume_at.take_if(|at| *at <= mail.now);
         let end = self.end.take().or_else(|| {
-            match self.assembly.work(quantum, |record| block_store.append(self.id, record)) {
+            let store = |record| {
+                if self.is_for_disk {
+                    block_store.append(self.id, record)
+                }
+            };
+            match self.assembly.work(quantum, store) {
                 Ok(block) => Some(End::Whole(block?.into())),
                 Err(BlockError::NoMemory(_)) => Some(End::NoMemory),
                 // All that its one writing holds has passed the checksums, and is no block.

@@ -67,6 +67,8 @@ pub(super) struct Repair {
 #[derive(Default)]
 struct Want {
     step: Step,
+    /// This rank's own disk has not given it in this try, and a caller waits.
+    has_tried_own: bool,
     /// How many of its holders have not given it in this try, and whether any of those may have it all the same.
     asked: usize,
     may_exist: bool,
@@ -244,7 +246,7 @@ impl Repair {
             self.retry_at = now + RETRY_GAP;
         }
         if let Some(want) = self.wants.get_mut(&id) {
-            (want.step, want.asked, want.may_exist) = (Step::Resting, 0, false);
+            (want.step, want.has_tried_own, want.asked, want.may_exist) = (Step::Resting, false, 0, false);
             want.failed_at.get_or_insert(now);
         }
     }
@@ -292,7 +294,9 @@ impl Repair {
                     false => Assembly::checking(),
                 };
                 self.nonce = self.nonce.wrapping_sub(1);
-                let fetch = Fetch::begin(mail, (holder, self.nonce), id, assembly, self.opened.contains(&id));
+                let mut fetch =
+                    Fetch::begin(mail, (holder, self.nonce), id, assembly, self.opened.contains(&id));
+                fetch.is_for_disk = !block_store.is_sound(id);
                 self.fetching.insert(holder, fetch);
                 self.set_step(id, Step::Fetching);
             }
@@ -303,7 +307,7 @@ impl Repair {
 
     fn choose_source(&mut self, now: Time, holders: &Holders, block_store: &BlockStore, id: BlockId) {
         let Some(want) = self.wants.get_mut(&id) else { return };
-        if block_store.is_sound(id) {
+        if block_store.is_sound(id) && !want.has_tried_own {
             want.step = Step::Loading;
         } else if block_store.blocks.contains_key(&id) {
             want.step = Step::ToRewrite;
@@ -312,7 +316,7 @@ impl Repair {
         {
             want.step = Step::ToFetch(holder);
         } else if want.may_exist || block_store.is_stored(id) {
-            want.is_last = block_store.is_stored(id);
+            want.is_last = block_store.unreadable.contains(&id);
             self.rest(now, id);
         } else {
             self.give_up(id);
@@ -357,12 +361,11 @@ impl Repair {
 
     /// A load has ended. If it gave no block, that has failed or been set aside.
     pub fn loaded(&mut self, now: Time, block_store: &BlockStore, id: BlockId) {
-        match self.wants.get(&id) {
-            Some(Want { step: Step::Loading, .. }) if !block_store.is_sound(id) => {
-                self.set_step(id, Step::Ready)
-            }
-            Some(Want { step: Step::Loading, .. }) if block_store.block(id).is_none() => self.rest(now, id),
-            Some(_) | None => {}
+        let Some(want) = self.wants.get_mut(&id).filter(|want| want.step == Step::Loading) else { return };
+        if !block_store.is_sound(id) || self.opened.contains(&id) {
+            (want.step, want.has_tried_own) = (Step::Ready, block_store.is_sound(id));
+        } else if block_store.block(id).is_none() {
+            self.rest(now, id);
         }
     }
 
@@ -399,15 +402,17 @@ impl Repair {
         (holder, id): (Rank, BlockId),
         end: End,
     ) {
-        let is_built = self.fetching.remove(&holder).is_some_and(|fetch| fetch.builds());
+        let fetch = self.fetching.remove(&holder).expect("it has just ended");
         let want = self.wants.get_mut(&id).expect("a fetch ends with its want");
         want.step = Step::Ready;
         match end {
             End::Whole(block) => {
-                if is_built {
+                if fetch.builds() {
                     block_store.hold(id, *block);
                 }
-                return self.seal(block_store, id);
+                if fetch.is_for_disk {
+                    return self.seal(block_store, id);
+                }
             }
             End::Interrupted => {}
             End::NoMemory => {

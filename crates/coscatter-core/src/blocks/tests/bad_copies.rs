@@ -183,3 +183,17 @@ fn a_job_that_has_grown_catches_up_without_loading_its_old_blocks() {
     asker.results.work(&mut asker.mail, false);
     assert!(asker.results.has_caught_up() && asker.results.block_store.disk.is_empty());
 }
+
+#[test]
+fn a_caller_gets_its_block_from_the_copy_while_its_own_disk_cannot_load_it() {
+    let mut asker = Asker::caught_up(2, 1);
+    let own = asker.record.block(Rank(0));
+    asker.results.block_store.blocks.clear();
+    asker.results.block_store.surplus.insert(own);
+    asker.results.load_own(&mut asker.mail, [own].into());
+    asker.results.work(&mut asker.mail, false);
+    asker.results.not_loaded(&mut asker.mail, own, "too many open files");
+    let Message::FetchNow(nonce, ..) = asker.sent() else { panic!("no fetch") };
+    asker.receive((nonce, own), true);
+    assert!(asker.results.block_store.block(own).is_some() && asker.seals().is_empty());
+}
