@@ -66,10 +66,11 @@ pub(super) struct Loads {
     /// When that build began, and when it last asked the disk.
     began: Time,
     asked_at: Time,
-    /// Until when the cached block stays while it is in use.
+    /// How long the cached block took to build, and when its turn ends.
+    took: Duration,
     turn_ends: Time,
-    /// A reader will be back for more of it, so the next build waits for that turn's end.
-    is_cache_in_use: bool,
+    /// Its reader is expected back for more, so the next build waits until then.
+    in_use_until: Option<Time>,
 }
 
 impl Loads {
@@ -82,11 +83,12 @@ impl Loads {
     }
 
     pub fn can_begin(&self) -> bool {
-        self.building.is_none() && !self.queue.is_empty() && !self.is_cache_in_use
+        self.building.is_none() && !self.queue.is_empty() && self.in_use_until.is_none()
     }
 
-    pub fn note_cached_read(&mut self, now: Time, has_more: bool) {
-        self.is_cache_in_use = has_more && now < self.turn_ends;
+    /// A whole chunk of the cached block has been read.
+    pub fn expect_more(&mut self, now: Time) {
+        self.in_use_until = Some(self.turn_ends.min(now + self.took)).filter(|&until| now < until);
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -95,7 +97,7 @@ impl Loads {
             .values()
             .filter_map(|reads| Some(reads.first()?.2))
             .chain(look_at)
-            .chain(self.is_cache_in_use.then_some(self.turn_ends))
+            .chain(self.in_use_until)
             .min()
     }
 
@@ -273,7 +275,7 @@ impl Results {
 
     /// Goes on with the block that is being built, or begins the next.
     pub(super) fn build(&mut self, mail: &mut Mail, quantum: &mut Quantum) {
-        self.loads.is_cache_in_use &= mail.now < self.loads.turn_ends;
+        self.loads.in_use_until.take_if(|until| *until <= mail.now);
         if self.loads.can_begin()
             && let Some(id) = self.loads.queue.pop_front()
         {
@@ -312,8 +314,8 @@ impl Results {
     /// A build has ended. Without a block, that has expired, been set aside, or failed to load.
     fn built(&mut self, mail: &mut Mail, id: BlockId, block: Option<Block>) {
         self.loads.stop_building();
-        self.loads.turn_ends = mail.now
-            + (TURN_IN_BUILDS * mail.now.saturating_sub(self.loads.began)).min(self.settings.timeout / 4);
+        self.loads.took = mail.now.saturating_sub(self.loads.began);
+        self.loads.turn_ends = mail.now + (TURN_IN_BUILDS * self.loads.took).min(self.settings.timeout / 4);
         // Its readers ask again, and must not have it loaded at once.
         let is_put_off = block.is_none() && self.block_store.is_stored(id);
         match block {

@@ -377,9 +377,10 @@ impl Results {
                 Lack::Expired => Message::Refusal(nonce, Refusal::Expired),
             },
         };
-        if self.block_store.cached.as_ref().is_some_and(|(cached, _)| *cached == id) {
-            let is_full = count.saturating_add(components as usize) > self.settings.job_config.read_values();
-            self.loads.note_cached_read(mail.now, is_full);
+        let is_whole_chunk =
+            count.saturating_add(components as usize) > self.settings.job_config.read_values();
+        if is_whole_chunk && self.block_store.cached.as_ref().is_some_and(|(cached, _)| *cached == id) {
+            self.loads.expect_more(mail.now);
         }
         // Values are data, and must not hold up votes or signs of life.
         if matches!(reply, Message::Values(..)) && from != mail.me {
