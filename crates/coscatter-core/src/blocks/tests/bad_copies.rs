@@ -138,7 +138,8 @@ fn a_stray_copy_from_before_a_shrink_goes_when_a_neighbour_has_no_room_and_its_h
     holders.roster = Roster::new(members).unwrap().into();
     let (record, mut commit_state) = (Record { ranks: 6, ..asker.record }, CommitState::default());
     commit_state.push(Outcome::Committed(record), 4);
-    asker.results.block_store = BlockStore::new((0..6).map(|owner| record.block(Rank(owner))));
+    asker.results.block_store =
+        BlockStore::new([0, 2, 3, 4, 5].into_iter().map(|owner| record.block(Rank(owner))));
     asker.results.start(&mut asker.mail, holders, commit_state.into());
     let stray = record.block(Rank(4));
     asker.hear(Message::NoRoom);
@@ -148,7 +149,7 @@ fn a_stray_copy_from_before_a_shrink_goes_when_a_neighbour_has_no_room_and_its_h
         [Rank(1), Rank(2)]
             .into_iter()
             .for_each(|from| asker.results.handle(&mut asker.mail, from, &answer).unwrap());
-        assert_eq!(asker.results.block_store.stored().count(), 6 - usize::from(is_held));
+        assert_eq!(asker.results.block_store.stored().count(), 5 - usize::from(is_held));
         asker.mail.now = asker.results.wake_at().unwrap();
         asker.results.work(&mut asker.mail, false);
     }
