@@ -79,3 +79,16 @@ fn copies_from_an_earlier_placement_make_way_for_a_checkpoint_before_any_disk_is
     assert_eq!(take_checkpoint(&job, 1), Got::Done);
     wait_until(|| block_files(&job, 1) == 4);
 }
+
+#[test]
+fn damaged_files_go_after_their_repair_in_a_job_that_has_only_a_checkpoint() {
+    let mut job = Job::start(&[1; 3], &[]);
+    assert_eq!(take_checkpoint(&job, 1), Got::Done);
+    job.kill(&[1]);
+    for (path, mut bytes) in job.files(1).into_iter().filter(|(path, _)| !path.ends_with("job")) {
+        bytes.iter_mut().skip(20).step_by(64 << 10).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    job.restart(&[1]);
+    wait_until(|| block_files(&job, 1) == 2);
+}
