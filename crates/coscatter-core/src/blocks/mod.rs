@@ -177,9 +177,10 @@ impl Results {
         has_lost || self.loads.can_begin()
     }
 
-    /// Whether no disk has given such a block in a whole timeout of tries.
+    /// Whether no disk has given such a block in three timeouts of tries, which is what a read allows too.
     pub fn is_unavailable(&self, now: Time, id: BlockId) -> bool {
-        self.block_store.is_unloaded(id.round) && self.repair.has_failed_for(id, now, self.settings.timeout)
+        self.block_store.is_unloaded(id.round)
+            && self.repair.has_failed_for(id, now, self.settings.timeout.saturating_mul(3))
     }
 
     /// The kept blocks that this rank should hold, and that no rank has.
