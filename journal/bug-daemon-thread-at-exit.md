@@ -1,13 +1,18 @@
 # A Python daemon thread that was in a call aborted its program at the end
 
-**Found by** a tester of the clients. **Open.**
+**Found by** a tester of the clients.
 
 **How it showed.** A daemon thread called `stats`, `read` of a list or `scatter_from` in a loop while the main thread ended, also after a clean `close`. The process died of SIGABRT, in up to 9 of 10 runs. No value was wrong.
 
 **Cause.** An interpreter that is ending stops such a thread with `pthread_exit` when it next asks for the GIL. If it is running Python code beneath one of our calls, that unwinds through Rust, which aborts.
 PyO3 parks the thread where it takes the GIL itself, but not where Python code does.
 
-**Fix.** None. These were weighed, and not tried:
+**Fix.** The unwinder asks each frame's personality routine before it runs any destructor. The linker wraps Rust's, in the Python module alone, and the wrapper parks a thread whose unwinding is forced
+(`bindings/python/src/thread_exit.rs`). A loop of `stats` aborted 9 of 10 runs before, and none of 20 after, in release builds with lld and with GNU ld.
+
+**Cost.** It rests on the name `rust_eh_personality`. A compiler that changes it brings the abort back, and fails the test. 32-bit targets are left out, since ARM's routine has other arguments.
+
+These were weighed, and not tried:
 
 | | why not |
 |---|---|
@@ -16,4 +21,4 @@ PyO3 parks the thread where it takes the GIL itself, but not where Python code d
 
 Python 3.14, and late releases of 3.13, are documented to park such a thread themselves. That was not run here.
 
-**Tests.** `test_known_issue_a_daemon_thread_that_is_in_a_call_lets_its_program_end` in `bindings/tests/test_unloading.py`, which is expected to fail on older Pythons.
+**Tests.** `test_a_daemon_thread_that_is_in_a_call_lets_its_program_end` in `bindings/tests/test_unloading.py`. Before the fix it was an expected failure.

@@ -39,10 +39,7 @@ def test_a_layout_outlives_the_static_plugin_that_made_it(prefix, tmp_path):
     pages_left_by_a_static_plugin("use_the_last_loads_layout", prefix, tmp_path)
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 13, 8), strict=True, raises=ChildProcessError, reason="pthread_exit unwinds through Rust"
-)
-def test_known_issue_a_daemon_thread_that_is_in_a_call_lets_its_program_end():
+def test_a_daemon_thread_that_is_in_a_call_lets_its_program_end():
     script = """if True:
         import coscatter, os, resource, sys, threading, time
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -63,6 +60,4 @@ def test_known_issue_a_daemon_thread_that_is_in_a_call_lets_its_program_end():
         print("ending", flush=True)
     """
     said = run("sh", "-c", '"$@"; echo "exit $?"', "sh", sys.executable, "-c", script)
-    if "ending" in said and "exit 134" in said:
-        raise ChildProcessError(said)
-    assert "exit 0" in said
+    assert "ending" in said and "exit 0" in said

@@ -23,6 +23,8 @@ mod read_only;
 mod results;
 mod round;
 mod single_value;
+#[cfg(target_pointer_width = "64")]
+mod thread_exit;
 mod waiting;
 mod world;
 
