@@ -133,6 +133,11 @@ module coscatter_c
       type(c_ptr), intent(out) :: world
     end function
 
+    integer(c_int32_t) function c_check_mpi_singleton(config) bind(C, name='coscatter_check_mpi_singleton')
+      import
+      type(c_ptr), value :: config
+    end function
+
     integer(c_int32_t) function c_join_allgather(config, rank, size, allgather, context, world) &
         bind(C, name='coscatter_join_allgather')
       import

@@ -13,6 +13,8 @@ module coscatter_mpi
     integer(c_int) :: MPI_VAL
   end type
 
+  integer, parameter :: NULL_OF_OPEN_MPI = 2, NULL_OF_MPICH = int(z'04000000')
+
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_test_inter, MPI_Comm_rank, MPI_Comm_size
   external :: MPI_Comm_get_parent, MPI_Get_library_version, MPI_Type_create_f90_integer, MPI_Allgather
 
@@ -45,7 +47,13 @@ contains
       call MPI_Comm_rank(comm, rank, error)
       if (.not. inter) call MPI_Comm_size(comm, ranks, error)
     end if
-    status = c_join_allgather(config_or_null(config), rank, ranks, c_funloc(allgather), c_loc(comm), world%handle)
+    status = 0
+    if (ranks == 1) then
+      if (is_singleton()) status = c_check_mpi_singleton(config_or_null(config))
+    end if
+    if (status == 0) then
+      status = c_join_allgather(config_or_null(config), rank, ranks, c_funloc(allgather), c_loc(comm), world%handle)
+    end if
     call finish_world(status, world, stat)
   end subroutine
 
@@ -54,14 +62,30 @@ contains
   ! get the null handle only from a collective call, so there we go by the numbers that the two families have fixed.
   logical function is_null_or_parent(comm)
     integer, intent(in) :: comm
-    integer, parameter :: NULL_OF_OPEN_MPI = 2, NULL_OF_MPICH = int(z'04000000')
-    character(8192) :: library ! The longest is MPICH's.
-    integer :: parent, length, error
+    integer :: parent, error
     call MPI_Comm_get_parent(parent, error)
     is_null_or_parent = comm == parent .or. comm == NULL_OF_MPICH
     if (comm /= NULL_OF_OPEN_MPI) return
+    if (is_library('Open MPI')) is_null_or_parent = .true.
+  end function
+
+  ! Whether MPI_COMM_WORLD has one rank. The two families have fixed its number too. MPICH's is known by its null handle.
+  logical function is_singleton()
+    integer, parameter :: WORLD_OF_OPEN_MPI = 0, WORLD_OF_MPICH = int(z'44000000')
+    integer :: parent, ranks, error
+    ranks = 0
+    call MPI_Comm_get_parent(parent, error)
+    if (parent == NULL_OF_MPICH) call MPI_Comm_size(WORLD_OF_MPICH, ranks, error)
+    if (is_library('Open MPI')) call MPI_Comm_size(WORLD_OF_OPEN_MPI, ranks, error)
+    is_singleton = ranks == 1
+  end function
+
+  logical function is_library(name)
+    character(*), intent(in) :: name
+    character(8192) :: library ! The longest is MPICH's.
+    integer :: length, error
     call MPI_Get_library_version(library, length, error)
-    is_null_or_parent = is_null_or_parent .or. library(1:8) == 'Open MPI'
+    is_library = library(1:len(name)) == name
   end function
 
   integer(c_int) function allgather(comm, mine, all, bytes) result(error) bind(C, name='')

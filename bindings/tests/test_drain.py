@@ -197,7 +197,7 @@ def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those
         cluster.code(name)
     cluster.go_on()
     for host in (0, 2, 4):
-        cluster.add(f"--node={host}", "--resize")
+        cluster.add(f"--node={host}", "--resize", "--replace")
     for name in (refused := ["m1", "m3", "m5", "m6", "m7"]):
         assert cluster.code(name) == 1 and "2 of the job's 5 voters" in cluster.said(name)
     cluster.hosts = 3

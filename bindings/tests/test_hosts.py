@@ -93,7 +93,8 @@ def test_a_world_is_closed_as_its_plugin_is_unloaded(setting):
 @pytest.mark.parametrize("durability", ["bare", "stored"])
 def test_a_join_in_a_constructor_under_dlopen_ends_at_its_timeout_and_says_why(durability, tmp_path):
     settings = ["JOINS_ON_LOAD=1", "COSCATTER_JOIN_TIMEOUT=1s", f"COSCATTER_DURABILITY={durability}"]
-    said = run("env", *settings, f"COSCATTER_STORE={tmp_path}", *with_plugin(""))
+    store = tmp_path if durability == "stored" else ""
+    said = run("env", *settings, f"COSCATTER_STORE={store}", *with_plugin(""))
     assert "refused" in said and "dlopen" in said
 
 

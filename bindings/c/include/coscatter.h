@@ -702,6 +702,10 @@ coscatter_status coscatter_join_allgather(const struct coscatter_config *config,
                                           void *context,
                                           struct coscatter_world **world);
 
+// For a process whose MPI_COMM_WORLD has one rank: fails if a launcher has started several, each of which would
+// sum alone. coscatter_join_mpi calls this. `config` may be NULL, for the settings in the environment.
+coscatter_status coscatter_check_mpi_singleton(const struct coscatter_config *config);
+
 // Makes blocks of ceil(cells / ranks) cells; the last may be shorter or empty.
 // A cell holds `components` values under its one index, usually 1. Not collective.
 coscatter_status coscatter_layout_blocks(const struct coscatter_world *world,

@@ -21,7 +21,7 @@ static inline int coscatter_mpi_allgather(void *comm, const void *mine, void *al
  */
 static inline coscatter_status coscatter_join_mpi(MPI_Comm comm, const coscatter_config *config,
                                                   coscatter_world **world) {
-    int started = 0, finished = 0, inter = 0, rank = -1, size = 0;
+    int started = 0, finished = 0, inter = 0, rank = -1, size = 0, all = 0;
     MPI_Initialized(&started);
     MPI_Finalized(&finished);
     /* MPI would end the program over these mistakes. A size of 0 makes them an error instead. */
@@ -29,6 +29,12 @@ static inline coscatter_status coscatter_join_mpi(MPI_Comm comm, const coscatter
         MPI_Comm_test_inter(comm, &inter);
         MPI_Comm_rank(comm, &rank);
         if (!inter) MPI_Comm_size(comm, &size);
+        MPI_Comm_size(MPI_COMM_WORLD, &all);
+    }
+    if (size == 1 && all == 1) {
+        coscatter_status status = coscatter_check_mpi_singleton(config);
+        if (world) *world = NULL;
+        if (status != COSCATTER_OK) return status;
     }
     return coscatter_join_allgather(config, rank, size, coscatter_mpi_allgather, &comm, world);
 }

@@ -97,6 +97,13 @@ pub unsafe extern "C" fn coscatter_join_allgather(
     })
 }
 
+/// For a process whose MPI_COMM_WORLD has one rank: fails if a launcher has started several, each of which would
+/// sum alone. coscatter_join_mpi calls this. `config` may be NULL, for the settings in the environment.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_check_mpi_singleton(config: Option<&ConfigHandle>) -> Code {
+    guard(|| Ok(settings(config)?.for_mpi_singleton().map(drop)?))
+}
+
 fn settings(config: Option<&ConfigHandle>) -> coscatter::Result<Config> {
     config.map_or_else(Config::partly_from_env, |config| Ok(config.0.clone()))
 }

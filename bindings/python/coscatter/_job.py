@@ -3,6 +3,7 @@
 import builtins
 import hashlib
 import os
+import re
 import sys
 
 
@@ -17,6 +18,9 @@ def default_name() -> str:
     if script in ("-c", "-m"):
         return _name_of_command(script, arguments)
     path = os.path.abspath(script)
+    # Any program can come by a descriptor, as with `python /dev/stdin` or `python <(...)`.
+    if re.fullmatch(r"/dev/stdin|/(dev|proc/.+)/fd/\d+", path):
+        return ""
     spec = getattr(main, "__spec__", None)
     # A runner, such as `-m mpi4py` or `-m cProfile`, puts the script that it runs in its own place.
     if spec is not None and spec.origin == path and spec.name != "__main__":

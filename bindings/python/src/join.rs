@@ -81,6 +81,11 @@ fn introduce(config: coscatter::Result<Config>, comm: &Bound<'_, PyAny>) -> PyRe
         ));
     }
     let (rank, size) = (comm.call_method0("Get_rank")?.extract()?, comm.call_method0("Get_size")?.extract()?);
+    let mpi = comm.py().import("sys")?.getattr("modules")?.call_method1("get", ("mpi4py.MPI",))?;
+    let is_singleton = !mpi.is_none()
+        && comm.is_instance(&mpi.getattr("Comm")?)?
+        && mpi.getattr("COMM_WORLD")?.call_method0("Get_size")?.eq(1)?;
+    let config = if is_singleton { config.and_then(Config::for_mpi_singleton) } else { config };
     let allgather = |mine: &[u8], all: &mut [u8]| {
         let received = PyByteArray::new(comm.py(), all);
         comm.call_method1("Allgather", (PyBytes::new(comm.py(), mine), &received))?;

@@ -1,11 +1,10 @@
 //! Which world a process means to join. The worlds of one launch share a key and seeds, so those don't tell.
 
 use serde::{Deserialize, Serialize};
-use std::cmp::Ordering;
 
 /// Only processes with equal ids join each other. A restarted rank has the id of its predecessor.
 ///
-/// A process that was started by hand knows neither `seeds` nor `launch`, and takes them from the first rank that it meets.
+/// A process that was started by hand knows only the name, and takes the rest from the first rank that it meets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorldId {
     /// A digest of the whole list of seeds. Another job with the same key can have one of them too.
@@ -14,8 +13,10 @@ pub struct WorldId {
     pub launch: Option<u64>,
     /// A digest of the world's name.
     pub name: u64,
-    /// How many worlds of that name the process has closed before.
-    pub count: u32,
+    /// A digest of the scheduler's id for the job.
+    pub allocation: Option<u64>,
+    /// A digest of the working folder of `coscatter run`.
+    pub folder: Option<u64>,
 }
 
 /// How another process's world differs from ours.
@@ -27,24 +28,29 @@ pub enum OtherId {
     Launch,
     /// It has another name.
     Name,
-    /// It has our name, and a lower count.
-    Earlier,
-    /// It has our name, and a higher count.
-    Later,
+    /// Its launcher runs in another folder, or in another job of the scheduler.
+    Site,
 }
 
 impl WorldId {
     /// Gives nothing if the two may join.
     pub fn compare(&self, other: &WorldId) -> Option<OtherId> {
         let differ = |ours: Option<u64>, its| ours.zip(its).is_some_and(|(ours, its)| ours != its);
-        match other.count.cmp(&self.count) {
+        match () {
             _ if differ(self.seeds, other.seeds) => Some(OtherId::Seeds),
             _ if differ(self.launch, other.launch) => Some(OtherId::Launch),
             _ if self.name != other.name => Some(OtherId::Name),
-            Ordering::Less => Some(OtherId::Earlier),
-            Ordering::Greater => Some(OtherId::Later),
-            Ordering::Equal => None,
+            _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
+                Some(OtherId::Site)
+            }
+            _ => None,
         }
+    }
+
+    /// Takes the parts that it lacks from the id of a process that it may join.
+    pub fn complete_from(&mut self, other: &WorldId) {
+        (self.seeds, self.launch) = (self.seeds.or(other.seeds), self.launch.or(other.launch));
+        (self.allocation, self.folder) = (self.allocation.or(other.allocation), self.folder.or(other.folder));
     }
 }
 
@@ -56,14 +62,36 @@ impl OtherId {
                 "they were launched as another job. Give each job its own seeds"
             }
             OtherId::Name => {
-                "theirs has another name. They have another COSCATTER_WORLD, or without one another COSCATTER_JOB, or \
-                 without that another program or other arguments. A script that picks another working folder, or another \
+                "theirs has another name. They have another COSCATTER_WORLD, or without one another COSCATTER_JOB, \
+                 another program or other arguments. A script that picks another working folder, or another \
                  folder for its store, counts too. If they belong with this rank, give all the same COSCATTER_WORLD"
             }
-            OtherId::Earlier | OtherId::Later => {
-                "they have closed more or fewer worlds of this name than this process. To restart in a later world, give \
-                 each world its own COSCATTER_WORLD, and skip those that are finished"
+            OtherId::Site => {
+                "they were launched in another working folder, or in another job of the scheduler. Give each job its own \
+                 seeds. If they belong with this rank, give all the same COSCATTER_WORLD, or add --replace to this \
+                 `coscatter run`"
             }
         }
+    }
+}
+
+/// The `coscatter run` that has started a process. Machines may differ in it, so only a rank's processes compare theirs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchCommand {
+    /// Of the launcher's store, its working folder, and the scheduler's id for its job.
+    pub digest: u64,
+    /// The process's store has a history, which shows whose it is.
+    pub has_history: bool,
+}
+
+impl LaunchCommand {
+    /// What a process is told that may not succeed its rank's last one.
+    pub const REFUSAL: &str = "a job with this key and these seeds is still running, and had this rank from a launcher \
+        with another --store, working folder or job of the scheduler. For a fresh job, end the processes of that one, or \
+        give other seeds. To take the rank's place in that job, add --replace to `coscatter run`";
+
+    /// An empty store and another command are what a fresh job has, so that is no restart.
+    pub fn may_succeed(self, last: LaunchCommand) -> bool {
+        self.has_history || self.digest == last.digest
     }
 }

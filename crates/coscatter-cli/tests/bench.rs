@@ -65,7 +65,7 @@ fn two_launchers_with_one_seed_and_key_make_one_job() {
     let machine = |place, name| {
         Bench::start(
             &format!("{place} --size 5 --seeds {seeds}"),
-            &format!("KEY=secret HOST={name}"),
+            &format!("KEY=secret HOST={name} WORLD=both"),
             options,
         )
     };

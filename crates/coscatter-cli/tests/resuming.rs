@@ -263,7 +263,7 @@ fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_th
             "[ $END ] && exec \"$0\" --exact rank --ignored --nocapture more-steps; {before} END=crash rank; {after}"
         );
         let crashed = start_script("", temporary.path(), &script).wait();
-        if !before.is_empty() {
+        if !before.is_empty() || after.is_empty() {
             follow(&refusals(&crashed.stderr, temporary.path())[0][0]);
         }
         resume(&crashed.stderr);
@@ -271,11 +271,17 @@ fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_th
 }
 
 #[test]
-fn a_job_of_one_world_resumes_under_new_arguments_time_after_time() {
+fn a_job_of_one_world_resumes_under_new_arguments_time_after_time_but_only_once_the_user_says_so() {
     let folder = tempdir().unwrap();
     for count in ["1", "2", "3"] {
-        let ended = Job::start(joining_in(folder.path(), "crash").arg(count).env("COSCATTER_KEY", count));
-        assert_eq!(counts(&ended.wait().stdout), [count]);
+        let join =
+            || Job::start(joining_in(folder.path(), "crash").arg(count).env("COSCATTER_KEY", count)).wait();
+        if count != "1" {
+            let refused = join();
+            assert!(counts(&refused.stdout).is_empty(), "{refused:?}");
+            follow(refused.stderr.lines().find(|it| it.contains("it resumes that world")).unwrap());
+        }
+        assert_eq!(counts(&join().stdout), [count]);
     }
 }
 
@@ -334,7 +340,11 @@ fn a_program_that_crashed_in_its_second_world_is_asked_whether_it_repeats_the_fi
     let skips = "NEXT_END=crash END=${END:-close-and-join-the-next} rank";
     for (script, choice, expected) in [(repeats, 1, &["1", "2"][..]), (skips, 0, &["2"])] {
         let temporary = tempdir().unwrap();
-        let crashed = start_script("", temporary.path(), script).wait();
+        // Only a world of one may have the name of the last.
+        let mut command = run("-n 1");
+        let script = format!("rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; {script}");
+        command.args(["sh", "-c", &script]).arg(this_program()).env("TMPDIR", temporary.path());
+        let crashed = Job::start(&mut command).wait();
         follow(&refusals(&crashed.stderr, temporary.path())[0][choice]);
         assert_eq!(counts(&resume(&crashed.stderr).stdout), expected);
     }
@@ -361,6 +371,7 @@ fn a_world_with_new_arguments_is_not_given_one_of_several_crashed_ones_until_its
     let second = inside.find(|it| it.file_name().unwrap().to_string_lossy().starts_with("world-")).unwrap();
     let start = |store: &Path, default: &Path| {
         let mut command = run(&format!("-n 3 --hosts 2 --store {}", store.display()));
+        command.envs((store == second).then_some(("COSCATTER_WORLD", "next")));
         command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture", "more-steps"]);
         Job::start(command.env("END", "close").env("TEMPORARY_COSCATTER_STORE", default)).wait()
     };
@@ -405,7 +416,7 @@ fn a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open() {
     std::fs::rename(temporary.path().read_dir().unwrap().next().unwrap().unwrap().path(), &saved).unwrap();
     let options = format!("--store {}", saved.display());
     let ended = start_script(&options, temporary.path(), "END=close rank; END=close next").wait();
-    assert_eq!(counts(&ended.stdout), ["2", "3"], "{ended:?}");
+    assert!(counts(&ended.stdout) == ["2"] && ended.stderr.contains("set COSCATTER_WORLD=next"), "{ended:?}");
 }
 
 /// Joins as a world of one in the launcher's `folder`.
@@ -627,13 +638,16 @@ fn the_default_store_of_a_launcher_that_would_delete_it_is_refused_with_nothing_
     let start = |store_of_rank: &Path, durability| {
         let mut command = Command::new("sh");
         command.args(["supervise", "--launcher=1", "--temporary"]).arg(&store).current_dir(&folder);
-        command.env("PROGRAM", this_program()).env("COSCATTER_STORE", store_of_rank);
+        command
+            .env("PROGRAM", this_program())
+            .env("COSCATTER_STORE", store_of_rank)
+            .env("COSCATTER_SIZE", "1");
         Job::start(command.envs([("END", "crash"), ("COSCATTER_DURABILITY", durability)])).wait()
     };
     for refused in [start(&store, ""), start(&store.join("ocean"), "stored")] {
         assert!(refused.stderr.contains("upgrade that launcher") && !store.exists(), "{refused:?}");
     }
-    for ended in [start(&named, ""), start(&store, "bare")] {
+    for ended in [start(&named, ""), start(Path::new(""), "bare")] {
         assert_eq!(counts(&ended.stdout), ["1"], "{ended:?}");
     }
 }

@@ -1,11 +1,15 @@
 //! Ranks that mean different worlds of one launch never join each other.
 //!
 //! The ranks are shell scripts, in which `case_ N` runs this test program on the input N, with any further word as an
-//! argument. `named N` also calls its world N.
+//! argument. `named N` also calls its world N, and `only N` runs it in place of the script.
 
 #[path = "worlds/cases.rs"]
 mod cases;
 mod common;
+#[path = "worlds/launches.rs"]
+mod launches;
+#[path = "worlds/stores.rs"]
+mod stores;
 
 use common::{Ended, Job, eventually, run};
 use coscatter::{Config, Fault, Layout, Options, Sum, World};
@@ -22,8 +26,11 @@ const STEPS: u64 = 3;
 #[ignore = "not a test: the others start it as their ranks"]
 fn rank() {
     let Ok(inputs) = std::env::var("INPUT") else { return };
-    for input in inputs.split(',').map(|it| it.parse().unwrap()) {
+    for input in inputs.split(',').map(|it| it.parse::<u64>().unwrap()) {
         let mut config = Config::from_env().unwrap();
+        if inputs.contains(',') {
+            config.world = Some(input.to_string());
+        }
         if std::env::var_os("NO_BUDGET").is_some() {
             config.budget_bytes = 0;
         }
@@ -85,11 +92,11 @@ const SCRIPT_UNDER_SRUN: &str = "[ $SLURM_PROCID ] || { mkdir ~/bin-$$; cp /bin/
     exec ~/bin-$$/slurmstepd -c \"$AS_UNDER_SRUN\"'; sh -c \"$SCRIPT\" $0; exit' $0; }";
 
 const ANOTHER_NAME: &str = "theirs has another name";
-const ANOTHER_COUNT: &str = "closed more or fewer worlds";
 const USED_NAME: &str = "has used this world's name";
 
 fn script(options: &str, home: &Path, at: &str, script: &str) -> Command {
-    let case = "case_() { INPUT=$1 \"$0\" --exact rank --ignored --nocapture $2; }; named() { COSCATTER_WORLD=$1 case_ $@; }";
+    let case = "case_() { INPUT=$1 \"$0\" --exact rank --ignored --nocapture $2; }; named() { COSCATTER_WORLD=$1 case_ $@; }; \
+                only() { export INPUT=$1; exec \"$0\" --exact rank --ignored --nocapture; }";
     let mut command = run(options);
     let script = format!("{case}; export RANK=${{COSCATTER_RANK:-$RANK}}; {script}");
     command.args(["sh", "-c", &script]).arg(std::env::current_exe().unwrap());
@@ -176,8 +183,8 @@ fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world(
 fn a_script_restarts_its_rank_by_saying_so() {
     for text in [
         "case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
-        "export COSCATTER_JOB=a COSCATTER_STORE=$HOME/disk-$RANK; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
-        "export COSCATTER_JOB=a; \
+        "export COSCATTER_WORLD=a COSCATTER_STORE=$HOME/disk-$RANK; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_WORLD=a; \
          COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
     ] {
         let home = tempdir().unwrap();
@@ -262,8 +269,10 @@ fn a_rebooted_machine_does_not_take_a_later_world_for_its_first() {
         };
         let _survivors = [machine(0), machine(1)];
         assert_eq!(machine(2).wait().code, Some(137));
-        let rebooted = machine(2).wait();
-        assert_refused(results(&rebooted).concat(), 1, ANOTHER_COUNT);
+        let mut rebooted =
+            script(&format!("-n 1 --nodes 3 --node 2 {options}"), home.path(), "", "only 1,10");
+        let rebooted = Job::start(rebooted.env("COSCATTER_DURABILITY", durability)).wait();
+        assert_refused(results(&rebooted).concat(), 1, ANOTHER_NAME);
     }
 }
 
@@ -277,23 +286,23 @@ fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_th
     };
     let [owner, _other] = [0, 1].map(|node| machine(node, "", "case_ 1,10"));
     // It leaves its folder as it was before the close, as if it had been killed after its vote.
-    let text = "S=$COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
+    let text = "export COSCATTER_WORLD=1; S=$COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
                 case_ 1 & until [ -e ~/1:2:close:wait ]; do sleep 0.05; done; cp -a $S ~/copy; rm ~/1:2:close:wait; \
                 wait; rm -r ${S:?}/*; cp -a ~/copy/* $S; kill -9 $$";
-    assert_kept_apart(machine(2, "1:2:close:wait", text), ANOTHER_COUNT);
+    assert_kept_apart(machine(2, "1:2:close:wait", text), ANOTHER_NAME);
     assert_no_wrong_sum(owner.end());
 }
 
 #[test]
 fn a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first() {
-    for (durability, cause) in [("bare", ANOTHER_COUNT), ("stored", "another name or count")] {
+    for durability in ["bare", "stored"] {
         let home = tempdir().unwrap();
         let text = "unset LAUNCH_OF_COSCATTER; case_ 1,10 || case_ 1,10";
         let mut job = Job::start(
             script("-n 3", home.path(), "10:1:step:die", text).env("COSCATTER_DURABILITY", durability),
         );
         assert_eq!(next_result(&mut job), "1 right");
-        assert_refused(next_result(&mut job), 1, cause);
+        assert_refused(next_result(&mut job), 1, ANOTHER_NAME);
     }
 }
 

@@ -243,6 +243,7 @@ impl Disk {
             rank,
             id: image.id,
             job: None,
+            names: String::new(),
             is_locked: false,
             saved: image.saved.clone(),
             blocks: image.sealed.keys().copied().collect(),

@@ -168,7 +168,7 @@ fn a_host_that_is_lost_with_its_disks_gets_its_particles_back_and_the_job_ends_w
 
 #[test]
 fn a_bare_job_begins_again_after_a_crash_and_ends_with_the_same_bits() {
-    let mut job = Job::start(4, 100, &[("COSCATTER_DURABILITY", "bare")]);
+    let mut job = Job::start(4, 100, &[("COSCATTER_DURABILITY", "bare"), ("COSCATTER_STORE", "")]);
     job.next_step_shown();
     job.kill_and_restart(&[2]);
     assert_eq!(job.digest(), Job::start(1, 100, &[]).digest());
@@ -176,7 +176,8 @@ fn a_bare_job_begins_again_after_a_crash_and_ends_with_the_same_bits() {
 
 #[test]
 fn a_bare_job_begins_again_if_a_rank_dies_while_rank_0_reads() {
-    let mut job = Job::start_with_width(3, 2000, 1, &[("COSCATTER_DURABILITY", "bare")]);
+    let mut job =
+        Job::start_with_width(3, 2000, 1, &[("COSCATTER_DURABILITY", "bare"), ("COSCATTER_STORE", "")]);
     // Rank 0 can't end the job while its picture is a pipe that nobody reads.
     let picture = job.folder.path().join("flood.png");
     let pipe = job.folder.path().join("pipe");

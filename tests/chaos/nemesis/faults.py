@@ -322,7 +322,8 @@ class Strike:
         with self._logged("strangers", how=how):
             if how == "another job":
                 name = f"stranger{next(numbers)}"
-                settings = job.settings | {"KEY": name, "RANK": self.ranks[0], "STORE": SCRATCH / name}
+                store = SCRATCH / name if job.topology.durability == "stored" else ""
+                settings = job.settings | {"KEY": name, "RANK": self.ranks[0], "STORE": store}
                 stranger = job.run_client(
                     [], settings, {"records": SCRATCH / name, "name": name, "until": 1e10}
                 )

@@ -60,7 +60,7 @@ class Process(Follower):
         super().__init__(f"rank{rank}-{next(numbers)}")
         host, topology = job.hosts.host_of[rank], job.topology
         machine, name = guest_of or (job.machines[host], job.names[host])
-        store = (job.valves or job.disks)[rank].folder
+        store = (job.valves or job.disks)[rank].folder if topology.durability == "stored" else ""
         settings = job.settings | {"RANK": rank, "HOST": name, "STORE": store} | dict(settings)
         options = {"records": RECORDS, "name": self.name, "until": time.time() + 1e5, "seed": job.seed}
         options |= {"cells": topology.cells, "writes": topology.writes}

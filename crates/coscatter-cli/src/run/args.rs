@@ -69,6 +69,12 @@ pub struct Args {
     /// Resume from the stores of another number of ranks, if most voters' stores and all kept blocks are on these machines
     #[arg(long, help_heading = FAULTS)]
     pub resize: bool,
+    /// Take these ranks' places in the running job, though it had them with another --store, in another working
+    /// folder or in another job of the scheduler
+    #[arg(long, requires = "place", help_heading = FAULTS)]
+    // Off, since a fresh job with the same key and seeds looks the same, and would be summed with the running one. Turn
+    // it on for one start of a replacement. See journal/bug-next-launch-joins-the-last.md.
+    pub replace: bool,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
     pub restart_on: RestartOn,

@@ -7,12 +7,15 @@ use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::{TemporaryStore, given_settings};
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
-use coscatter::observe::{self, EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, launch_variable};
+use coscatter::observe::{
+    self, EARLIER_CLOSES, LaunchMarks, TEMPORARY_STORE, earlier_closes, launch_variable,
+};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTSTP};
 use signal_hook::iterator::Signals;
 use std::env;
 use std::fs;
+use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus};
 use std::time::{Duration, Instant};
 
@@ -55,7 +58,8 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
     let root =
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;
-    supervisor.envs([launch_variable(place.size, &root)]);
+    let marks = marks(args, place, store.is_none().then_some(&root));
+    supervisor.envs([launch_variable(place.size, &root), marks.variable()]);
     let is_temporary =
         env::var_os(TEMPORARY_STORE).is_some_and(|it| observe::is_temporary(&root, it.as_ref()));
     let closes = (store.is_some() || is_temporary).then(|| earlier_closes(&root)).flatten();
@@ -92,6 +96,15 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         }
     }
     Ok(process::exit_code(status).into())
+}
+
+/// A replacement has none, and so takes those of the job that it meets.
+fn marks(args: &Args, place: Place, named_store: Option<&Path>) -> LaunchMarks {
+    if args.replace {
+        return LaunchMarks::default();
+    }
+    let (first, ranks) = (place.first_rank as usize, if place.is_spare { 0 } else { place.ranks as usize });
+    LaunchMarks::here(first..first + ranks, place.size as usize, named_store)
 }
 
 /// The ranks inherit the raised limit, and need it for their sockets.

@@ -175,7 +175,12 @@ fn a_frozen_rank_is_named_though_it_holds_the_only_seed() {
 #[test]
 fn a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm() {
     // Senders get only their credit ahead of a stopped rank, and that shrinks with the budget.
-    let settings = [("CELLS", "8000000"), ("COSCATTER_BUDGET", "9MiB"), ("COSCATTER_DURABILITY", "bare")];
+    let settings = [
+        ("CELLS", "8000000"),
+        ("COSCATTER_BUDGET", "9MiB"),
+        ("COSCATTER_DURABILITY", "bare"),
+        ("COSCATTER_STORE", ""),
+    ];
     // Rank 2 holds the seed, so it is the one that says when it has reported its call.
     let job = Scripted::with_seed_at(2, &settings);
     job.hold(3);

@@ -4,7 +4,7 @@ use super::*;
 
 const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
 
-const UNCLOSED: &str = "has not closed that world";
+const UNCLOSED: &str = "this process has used this world's name";
 
 fn bare_under_srun() -> String {
     format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")
@@ -95,7 +95,7 @@ fn a_rank_whose_script_passes_over_a_case_does_not_take_the_next_into_the_others
 
 /// Its agent has no name to know it by. Nor is it the script, which it may start again.
 const SCRIPT_UNDER_TORCHRUN: &str = "[ $WORLD_SIZE ] || { \
-    export RANK WORLD_SIZE=$COSCATTER_SIZE TORCHELASTIC_RUN_ID=none MASTER_ADDR=localhost MASTER_PORT=1; \
+    export RANK WORLD_SIZE=$COSCATTER_SIZE TORCHELASTIC_RUN_ID=7 MASTER_ADDR=localhost MASTER_PORT=1; \
     unset COSCATTER_RANK COSCATTER_SIZE LAUNCH_OF_COSCATTER; for attempt in ${ATTEMPTS:-1}; do sh -c \"$SCRIPT\" $0; done; exit; }";
 
 #[test]
@@ -114,7 +114,7 @@ fn cases_that_nothing_tells_apart_are_refused_in_a_run_with_no_fault() {
         for text in [
             "case_ 1; case_ 10".to_owned(),
             "for c in 1 10; do case_ $c >~/try-$RANK || COSCATTER_RESTARTS=1 case_ $c; [ $c = 10 ] || cat ~/try-$RANK; done".to_owned(),
-            "export COSCATTER_JOB=sweep; case_ 1 1; case_ 10 10".to_owned(),
+            "export COSCATTER_WORLD=sweep; case_ 1 1; case_ 10 10".to_owned(),
             format!("case_ 1; export INPUT=10; exec {program}"),
             format!("for c in 1 10; do (TMPDIR=~/$c INPUT=$c timeout 60 setsid -w {program}); done"),
         ] {
@@ -144,7 +144,7 @@ fn ranks_with_their_own_arguments_are_told_to_name_their_world_and_then_run_case
     let home = tempdir().unwrap();
     assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", "case_ 1 $RANK")), "COSCATTER_WORLD");
     for launcher in ["true", SCRIPT_UNDER_SRUN] {
-        for name in ["COSCATTER_WORLD", "COSCATTER_JOB"] {
+        for name in ["COSCATTER_WORLD", "COSCATTER_JOB=sweep COSCATTER_WORLD"] {
             let text = format!(
                 "{launcher}; for c in 1 10 100; do {name}=$c COSCATTER_STORE=$(mktemp -d) case_ $c $RANK; done"
             );
@@ -278,8 +278,8 @@ fn a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of
                 elif [ $COSCATTER_RESTARTS = 0 ]; then COSCATTER_JOIN_TIMEOUT=1s case_ 1 1; touch ~/late; fi; \
                 case_ 10 10; [ $COSCATTER_RANK$COSCATTER_RESTARTS = 00 ] && kill -9 $$; case_ 100 100";
     let home = tempdir().unwrap();
-    let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.path().display());
-    let mut command = script(&options, home.path(), "1:1:join:die", text);
+    let options = "-n 2 --hosts 2 --max-restarts 1";
+    let mut command = script(options, home.path(), "1:1:join:die", text);
     let mut job = Job::start(command.env("COSCATTER_DURABILITY", "bare"));
     assert_refused(next_result(&mut job), 1, "");
     assert_eq!(next_result(&mut job), "10 right");
@@ -300,8 +300,8 @@ fn a_rank_that_runs_a_case_again_after_a_crash_does_not_join_one_that_tries_the_
              (export COSCATTER_JOIN_TIMEOUT=1s; named 1000 d$R); touch ~/fourth; COSCATTER_RESTARTS=1 named 1000 d$R"
         );
         let home = tempdir().unwrap();
-        let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.path().display());
-        let job = Job::start(script(&options, home.path(), at, &text).env("COSCATTER_DURABILITY", "bare"));
+        let options = "-n 2 --hosts 2 --max-restarts 1";
+        let job = Job::start(script(options, home.path(), at, &text).env("COSCATTER_DURABILITY", "bare"));
         eventually("the fourth case has failed", || home.path().join("fourth").exists());
         assert_kept_apart(job, ANOTHER_NAME);
     }
@@ -396,7 +396,8 @@ fn sweep() {
 #[test]
 fn a_rank_that_is_restarted_between_two_worlds_of_one_job_joins_the_second() {
     let text = "export COSCATTER_STORE=$HOME/disk-$COSCATTER_RANK; \
-                [ $COSCATTER_RESTARTS = 1 ] || named 1 || exit; COSCATTER_WORLD=second case_ 1";
+                [ $COSCATTER_RESTARTS = 1 ] || named 1 || exit; \
+                COSCATTER_STORE=$COSCATTER_STORE/second COSCATTER_WORLD=second case_ 1";
     let home = tempdir().unwrap();
     let mut command = script("-n 3 --max-restarts 1", home.path(), "1:1:end:die", text);
     let ended = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s")).wait();

@@ -43,7 +43,8 @@ impl Control {
         let is_current = |its: &Epoch| {
             attempt.last.as_ref().is_none_or(|last| its.history == last.history && its.number >= last.number)
         };
-        if let Some(cause) = self.name_passed_over(mail, attempt.step == Step::Look, is_current) {
+        let cause = self.name_passed_over(mail, attempt.step == Step::Look, is_current);
+        if let Some(cause) = cause.or_else(|| self.name_other_job(mail)) {
             self.attempt = None;
             self.withdraw(mail.now, cause);
         }

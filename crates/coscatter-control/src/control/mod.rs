@@ -7,6 +7,7 @@ mod annexing;
 mod beside;
 mod newcomers;
 mod orders;
+mod other_jobs;
 mod recovering;
 mod saving;
 mod spares;
@@ -198,6 +199,10 @@ impl Control {
 
     pub fn set_world(&mut self, id: coscatter_base::WorldId, is_one_of_several: bool) {
         (self.directory.world.id, self.directory.world.is_one_of_several) = (id, is_one_of_several);
+    }
+
+    pub fn set_command(&mut self, command: Option<coscatter_base::LaunchCommand>) {
+        self.directory.set_command(command);
     }
 
     pub fn set_names_store(&mut self, names_store: bool) {

@@ -72,6 +72,11 @@ pub fn upgraded_state(
     SavedMembers { location, origin, parting_yes, ..SavedMembers::default() }.encode_with(memory)
 }
 
+/// Whether this state has nothing but a promise, as a start leaves it that was refused before its first epoch.
+pub fn has_only_promised(saved: &[u8]) -> bool {
+    decode_state(saved).is_ok_and(|(it, _)| it.epoch.is_none() && it.last_known_commit().is_none())
+}
+
 /// Where the process that saved this state had the store.
 pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location

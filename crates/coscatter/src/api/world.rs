@@ -42,6 +42,7 @@ pub struct World {
     /// That of the checkpoint which was last asked for.
     pub(crate) last_index: Mutex<Option<(Arc<CheckpointRecord>, Arc<CheckpointIndex>)>>,
     may_resize: bool,
+    _reservation: Option<Arc<crate::os::close_on_fork::CloseOnFork>>,
     /// By their digests: the layouts of kept rounds that had other ranks.
     pub(crate) stored_layouts: Mutex<BTreeMap<u64, Layout>>,
 }
@@ -53,8 +54,8 @@ impl World {
     /// A restarted rank joins in the same way. It has caught up when this returns: see
     /// [`restarted`](World::restarted), [`last_committed`](World::last_committed) and [`open`](World::open).
     ///
-    /// Ranks join only if they have the same [`Config::world`], and have closed equally many worlds of that name.
-    /// After a failed join or a drop, raise [`Config::restarts`] to join the same world again, or name the next.
+    /// Ranks join only if they have the same [`Config::world`]. A process can use a name once: for another join,
+    /// raise [`Config::restarts`] to join the same world again, or name the next.
     ///
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
@@ -111,6 +112,7 @@ impl World {
             suspended: Mutex::default(),
             last_index: Mutex::default(),
             may_resize: config.resize,
+            _reservation: joining.reservation,
             stored_layouts: Mutex::default(),
         };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {

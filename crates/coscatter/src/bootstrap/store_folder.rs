@@ -9,8 +9,7 @@
 //! | one that finds another world of its launch in that folder | `STORE/world-NAME-COUNT`, laid out likewise |
 //! | one with fewer ranks than the launch | `STORE/size-N-by-rank-R`, laid out likewise, since the other ranks have no part in its close |
 //!
-//! In a later launch, a world gets the open folder if it has had it before, with that name and count. If the store has only
-//! ever had one world, a program with no script and no `COSCATTER_WORLD` resumes it with other arguments too. Otherwise a world
+//! In a later launch, a world gets the open folder if it has had it before, with that name and count. A world
 //! that has closed there gets a subfolder, and any other is refused until the user says which it is.
 //! A copy that the user names keeps this layout.
 
@@ -50,6 +49,11 @@ impl StoreFolder {
         let world = &joining.folder();
         let store = config.store.as_deref().ok_or_else(|| io::Error::other("no store is named"))?;
         let (own, part) = (format!("rank-{}", config.rank), part_of_launch(config).map(|it| store.join(it)));
+        // A communicator that has shrunk, or that 0.2 ran, has its results in the store itself.
+        let is_in_store = |it: PathBuf| it.join(used_by(world)).exists();
+        let part = part.filter(|it| {
+            it.is_dir() || !config.is_introduced || !open_worlds(store).into_iter().any(is_in_store)
+        });
         let Some(top) = config.launchers_folder() else {
             let folder = named_folder(part.as_deref().filter(|it| it.is_dir()).unwrap_or(store), world)?;
             let in_use = folders_between(store, &folder);
@@ -63,14 +67,14 @@ impl StoreFolder {
         {
             return Err(io::Error::other(UNKNOWN_WORLD));
         }
-        if !series.claim(world, joining.may_be_renamed)? {
+        if !series.claim(world)? {
             let may_mean = |owner: String| config.restarts > 0 || name_of(&owner) == name_of(&used_by(world));
             if series.owner(series.closes).is_some_and(may_mean) && store::holds_unclosed_job(&series.open())
             {
                 return Err(io::Error::other(OTHER_WORLD));
             }
             series = Series::at(&root.join(world), config, key)?;
-            series.claim(world, joining.may_be_renamed)?;
+            series.claim(world)?;
         }
         let mut in_use = folders_between(top, &series.open());
         in_use.push(format!("../{}", series.launch));
@@ -121,8 +125,8 @@ struct Series {
 impl Series {
     fn at(root: &Path, config: &Config, key: &Key) -> io::Result<Series> {
         // A key that the user has named may serve many launches, or only one case of a launch.
-        let ours = config.start.as_ref().filter(|it| it.place.is_some());
-        let launch = ours.map_or_else(|| key.tag(&[b"launch"]), |it| blake3::hash(it.launch.as_bytes()));
+        let ours = config.enclosing.our_launch.as_ref();
+        let launch = ours.map_or_else(|| key.tag(&[b"launch"]), |it| blake3::hash(it.as_bytes()));
         // Only a restart by the launcher takes a rank's script back to its first world.
         let restarts = config.start.as_ref().and_then(|it| it.restarts).unwrap_or(config.restarts);
         Ok(Series {
@@ -163,10 +167,10 @@ impl Series {
     }
 
     /// Takes the open folder for `world`, unless it is another's. Of several ranks that try at once, one makes the link.
-    fn claim(&self, world: &str, may_be_renamed: bool) -> io::Result<bool> {
+    fn claim(&self, world: &str) -> io::Result<bool> {
         let file = used_by(world);
         if self.owner(self.closes).is_none() {
-            if !self.may_take(world, may_be_renamed)? {
+            if !self.may_take(world)? {
                 return Ok(false);
             }
             private::create_folders(self.open())?;
@@ -189,7 +193,7 @@ impl Series {
     }
 
     /// Whether `world` may have the open folder as an earlier launch has left it. Fails if only the user can know.
-    fn may_take(&self, world: &str, may_be_renamed: bool) -> io::Result<bool> {
+    fn may_take(&self, world: &str) -> io::Result<bool> {
         // In this order, since a peer that takes the folder meanwhile records its use before it stores anything.
         let (has_results, users) = (store::holds_unclosed_job(&self.open()), users(&self.open())?);
         let file = used_by(world);
@@ -204,7 +208,7 @@ impl Series {
         }
         let has_had_one_world = self.closes == 0 && own_folders(&self.root).is_empty();
         // Earlier releases recorded no names.
-        let is_that_world = has_had_one_world && (may_be_renamed || users.is_empty());
+        let is_that_world = has_had_one_world && users.is_empty();
         let open = open_worlds(&self.root);
         // If a peer has made the launch's link meanwhile, that decides.
         if is_that_world || open.is_empty() || self.owner(self.closes).is_some() {
@@ -291,8 +295,8 @@ fn is_new(config: &Config, world: &Path) -> bool {
 
 /// The subfolder for a world that only some ranks of the launch are in, as that of a serial tool.
 fn part_of_launch(config: &Config) -> Option<String> {
-    let (rank, size) = config.start.as_ref()?.place?;
-    (config.size < size).then(|| format!("size-{}-by-rank-{rank}", config.size))
+    let rank = config.enclosing.rank_among_more_than(config.size)?;
+    Some(format!("size-{}-by-rank-{rank}", config.size))
 }
 
 fn used_by(world: &str) -> String {

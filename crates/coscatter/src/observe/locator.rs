@@ -3,7 +3,7 @@
 //! Each rank holds open a file in memory, its *job locator*, with the key and the seeds. The file has no path.
 //! Only those who may read the rank's environment can open it, through `/proc`, and it ends with the rank.
 
-use crate::bootstrap::config::{Config, ancestors_below_launcher};
+use crate::bootstrap::config::{Config, LOCATOR as NAME, ancestors_below_launcher};
 use crate::bootstrap::key::Key;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::codec::{decode, encode};
@@ -17,7 +17,6 @@ use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-const NAME: &str = "coscatter-badge";
 const MAX_BYTES: u64 = 1 << 20;
 
 /// One of the user's jobs that has ranks on this machine.

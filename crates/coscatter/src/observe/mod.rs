@@ -12,7 +12,8 @@ mod observer;
 mod recorder;
 
 pub use crate::bootstrap::config::{
-    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, TEMPORARY_STORE, is_temporary, launch_variable,
+    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchMarks, TEMPORARY_STORE, is_temporary,
+    launch_variable,
 };
 pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;

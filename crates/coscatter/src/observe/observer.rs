@@ -35,7 +35,10 @@ impl Observer {
             Recorder::start(folder.join(name))
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
-        let for_launcher = Entry::from_env();
+        // The list is inherited by all that a rank starts, and is only for the launcher's own job.
+        let is_launchers =
+            config.start.as_ref().is_some_and(|it| it.place == Some((config.rank, config.size)));
+        let for_launcher = Entry::from_env().filter(|_| is_launchers);
         Ok(Observer {
             rank: Rank(config.rank as u32),
             recorder,

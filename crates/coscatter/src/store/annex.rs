@@ -4,7 +4,7 @@
 
 use super::folder::Place;
 use super::job::JobRecord;
-use super::{Found, OVERTAKEN, Store, entries, lock, names, path};
+use super::{Applicant, Found, OVERTAKEN, Store, entries, lock, names, path};
 use bytes::Bytes;
 use coscatter_base::{AnnexedStore, Rank};
 use rustix::fs::OFlags;
@@ -32,7 +32,9 @@ impl Store {
         let record =
             path::open(&path, false).and_then(|it| entries::open_in(&it, names::JOB, OFlags::RDONLY));
         let record = JobRecord::read(record).unwrap_or_default();
-        let opened = Store::open(Place::Given(path), &record.as_ref().unwrap_or(&self.claim.record).name);
+        let mut applicant = Applicant { start: None, ..self.claim.applicant.clone() };
+        applicant.job = record.map_or(applicant.job, |it| it.owner.job);
+        let opened = Store::open(Place::Given(path), applicant);
         let (store, Found { id, location, saved, blocks, .. }) =
             opened.inspect_err(|error| tracing::warn!("the job does without a store: {error}")).ok()?;
         let annexed = AnnexedStore { rank, id, location, saved: saved?, blocks };

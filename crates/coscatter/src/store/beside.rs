@@ -8,7 +8,7 @@ use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
 use super::location::location_of;
 use super::names::{self, JOB};
-use super::{lock, path, state};
+use super::{Applicant, lock, path, state};
 use coscatter_base::{OtherStore, Rank};
 use rustix::fs::{AtFlags, CWD, Dir, DirEntry, FileType, OFlags, StatxFlags, statat, statx};
 use std::path::{Path, PathBuf};
@@ -22,11 +22,11 @@ const MOST_UNSHARED: usize = 64;
 /// Some stores beside `folder` that hold blocks. It writes nothing.
 ///
 /// Only a store that `has_history` does without one whose disk hangs. Another might start from nothing beside it.
-pub(super) fn look(folder: &Folder, has_history: bool) -> Option<Vec<OtherStore>> {
+pub(super) fn look((folder, applicant): (&Folder, &Applicant), has_history: bool) -> Option<Vec<OtherStore>> {
     let (me, others) = folders_beside(folder)?;
     let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
     let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
-    Some(chosen.filter_map(|other| look_at(folder, other, has_history, true)).collect())
+    Some(chosen.filter_map(|other| look_at((folder, applicant), other, has_history, true)).collect())
 }
 
 /// Whether `folder` is known to be the only rank's that is there.
@@ -49,23 +49,25 @@ fn folders_beside(folder: &Folder) -> Option<(u32, Vec<(u32, PathBuf)>)> {
 }
 
 /// See [`DiskRequest::FindStores`](coscatter_base::DiskRequest::FindStores). It writes nothing.
-pub(super) fn find(folder: &Folder, (part, parts): (u32, u32)) -> Vec<OtherStore> {
+pub(super) fn find((folder, applicant): (&Folder, &Applicant), (part, parts): (u32, u32)) -> Vec<OtherStore> {
     let Some((me, others)) = folders_beside(folder) else { return Vec::new() };
     let is_mine =
         |(rank, _): &&(u32, PathBuf)| *rank != me && (others.len() <= MOST_UNSHARED || rank % parts == part);
-    let found = others.iter().filter(is_mine).filter_map(|other| look_at(folder, other, true, false));
+    let found =
+        others.iter().filter(is_mine).filter_map(|other| look_at((folder, applicant), other, true, false));
     found.filter(|store| store.saved.is_some()).collect()
 }
 
 fn look_at(
-    own: &Folder,
+    (own, applicant): (&Folder, &Applicant),
     (rank, path): &(u32, PathBuf),
     may_give_up: bool,
     needs_block: bool,
 ) -> Option<OtherStore> {
     let (rank, store, is_temporary, device) =
         (Rank(*rank), path.clone(), own.is_temporary(), device_of(own.path()));
-    let read = move || read(rank, &store, is_temporary, needs_block);
+    let applicant = applicant.clone();
+    let read = move || read(rank, &store, &applicant, is_temporary, needs_block);
     let is_apart = device.is_none() || device_of(path) != device;
     if may_give_up && is_apart { glance(path, read)? } else { read() }
 }
@@ -79,7 +81,13 @@ fn device_of(store: &Path) -> Option<(u32, u32)> {
         .then_some((about.stx_dev_major, about.stx_dev_minor))
 }
 
-fn read(rank: Rank, store: &Path, is_temporary: bool, needs_block: bool) -> Option<OtherStore> {
+fn read(
+    rank: Rank,
+    store: &Path,
+    applicant: &Applicant,
+    is_temporary: bool,
+    needs_block: bool,
+) -> Option<OtherStore> {
     let directory = path::open(store, false).ok()?;
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
     let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block));
@@ -92,10 +100,12 @@ fn read(rank: Rank, store: &Path, is_temporary: bool, needs_block: bool) -> Opti
     if is_temporary && record.as_ref().is_some_and(|it| it.end == End::Discarded) {
         return None;
     }
-    let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
+    let (owner, path) = (record.map(|it| it.owner), store.display().to_string());
+    let names = owner.as_ref().map(|it| it.settings()).unwrap_or_default();
+    let job = owner.map(|it| name_digest(if applicant.shares_world_with(&it) { &it.job } else { &names }));
     let location = location_of(&directory).unwrap_or_default();
     let unreadable =
-        OtherStore { location, rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path };
+        OtherStore { location, rank, id: 0, job, names, is_locked: false, saved: None, blocks: vec![], path };
     let states = state_names(&directory).unwrap_or_default().into_iter().map(|name| name.to_string());
     let mut names = states.chain(block.clone());
     if names.any(|name| open_in(&directory, &name, OFlags::RDONLY).is_ok_and(is_foreign)) {

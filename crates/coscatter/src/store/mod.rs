@@ -21,6 +21,7 @@ mod job;
 mod location;
 mod lock;
 mod names;
+mod owner;
 mod path;
 mod quarantine;
 mod restore;
@@ -37,6 +38,7 @@ pub use export::Export;
 pub(crate) use export::{confirmed, layout_in};
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
+pub(crate) use owner::Applicant;
 pub use path::sync as sync_folder;
 pub use restore::{Restored, restore_stores};
 pub(crate) use serving::Serving;
@@ -90,7 +92,7 @@ pub(crate) struct Store {
 
 impl Store {
     /// Locks the folder, making it if need be, and checks all that it holds.
-    pub fn open(place: Place, job_name: &str) -> Result<(Store, Found)> {
+    pub fn open(place: Place, applicant: impl Into<Applicant>) -> Result<(Store, Found)> {
         let doing = format!("opening the store {}", place.path().display());
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
@@ -100,7 +102,8 @@ impl Store {
                 drop(folder);
                 folder = Folder::lock(place)?;
             }
-            let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, job_name));
+            let claimed =
+                foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant.into()));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
             let (mut state, saved) = StateFile::open(&folder, random()?)?;
             let location = location::locate(&folder, &mut state, saved.as_deref())?;
@@ -143,7 +146,7 @@ impl Store {
     }
 
     pub fn look_beside(&self) -> Vec<OtherStore> {
-        beside::look(&self.folder, !self.state.is_new()).unwrap_or_default()
+        beside::look((&self.folder, &self.claim.applicant), !self.state.is_new()).unwrap_or_default()
     }
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
@@ -293,9 +296,10 @@ impl Store {
                     stores.iter_mut().for_each(|store| _ = beside::list_blocks(store));
                     reply(DiskReply::Beside(stores));
                 }
-                DiskRequest::FindStores(part, parts) => {
-                    reply(DiskReply::Found(beside::find(&self.folder, (part, parts))))
-                }
+                DiskRequest::FindStores(part, parts) => reply(DiskReply::Found(beside::find(
+                    (&self.folder, &self.claim.applicant),
+                    (part, parts),
+                ))),
                 DiskRequest::Annex(ranks) => reply(DiskReply::Annexed(self.annex(&ranks))),
                 DiskRequest::SaveAnnexed(states) => {
                     self.folder.keep_for_restart();

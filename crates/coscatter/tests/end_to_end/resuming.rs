@@ -292,12 +292,26 @@ fn machines_that_change_places_resume_also_with_default_stores_or_with_a_program
 }
 
 #[test]
-fn the_stores_of_another_job_beside_its_own_do_not_stop_a_job() {
-    let mut job = Job::new(&[2, 2], &[]);
-    for (machines, name) in [(["a", "b"], "ocean"), (["b", "a"], "air")] {
-        start_with(&mut job, machines, |_, disk| [("COSCATTER_STORE", disk), ("COSCATTER_JOB", name.into())]);
+fn a_job_does_not_begin_beside_the_results_of_another_name_and_is_told_how_to_resume_them() {
+    for setting in ["COSCATTER_JOB", "COSCATTER_WORLD"] {
+        let mut job = Job::new(&[2, 2], &[]);
+        let start = |job: &mut Job, machines, name: &str| {
+            start_with(job, machines, |_, disk| [("COSCATTER_STORE", disk), (setting, name.into())]);
+        };
+        start(&mut job, ["a", "b"], "ocean");
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
-        job.commit(1);
+        let round = job.commit(1);
+        start(&mut job, ["b", "a"], "air");
+        for rank in job.all() {
+            let got = job.agreed(&[rank]);
+            assert!(
+                matches!(&got, Got::Other(text) if text.contains(&format!("{setting}=ocean"))),
+                "{got:?}"
+            );
+        }
+        start(&mut job, ["b", "a"], "ocean");
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(round, 1);
     }
 }
 

@@ -55,7 +55,7 @@ impl Vetting {
 }
 
 impl Directory {
-    /// Whether `claim` would replace a member under another job's name. Its process is then told.
+    /// Whether `claim` would replace a member under another job's name, or from another launch. Its process is then told.
     pub(super) fn refuses_name(&mut self, claim: &Claim) -> bool {
         let rank = claim.member_info.rank;
         let is_foreign = match self.seats.get(&rank) {
@@ -63,7 +63,8 @@ impl Directory {
             None => rank == self.member_info().rank && self.own.is_foreign(claim),
         };
         if is_foreign {
-            self.post(&claim.member_info, &Announcement::OtherJob(claim.job));
+            let has_same_name = self.seats.get(&rank).map_or(self.job(), |seat| seat.job()) == claim.job;
+            self.post(&claim.member_info, &Announcement::OtherJob(claim.job, has_same_name));
         }
         is_foreign
     }

@@ -49,7 +49,8 @@ enum Announcement {
     /// To the seeds, in place of a hello: the sender cannot join.
     Withdrawn(Stop),
     /// A running job takes no process of this name for the receiver's rank. Another may have that address by now.
-    OtherJob(u64),
+    /// If the name is right, it is the receiver's command that differs.
+    OtherJob(u64, bool),
     /// This process has another roster, or none, and wants all the claims that the receiver knows.
     Lacking(Box<MemberInfo>),
     /// To the process of this name, whose store may be of another history than this epoch.
@@ -177,6 +178,10 @@ impl Directory {
         self.own.job()
     }
 
+    pub fn set_command(&mut self, command: Option<coscatter_base::LaunchCommand>) {
+        self.own.set_command(command);
+    }
+
     pub fn rename(&mut self, name: Incarnation) {
         self.own.rename(name);
         (self.changed, self.hello_at) = (true, Some(Time::ZERO));
@@ -263,7 +268,7 @@ impl Directory {
         let seats = remembered_by(self.member_info().rank, self.member_info().job_config.size)
             .filter_map(|it| self.seats.get(&it));
         let recalled = self.recalled.iter().map(|held| held.at(now));
-        seats.filter_map(|seat| seat.member(now)).chain(recalled).collect()
+        seats.filter_map(|seat| seat.member(now)).map(Claim::into_saved).chain(recalled).collect()
     }
 
     pub fn begin(&mut self, epoch: &Epoch) {
@@ -409,7 +414,11 @@ impl Directory {
             Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
             }
-            Announcement::OtherJob(job) if !joined && job == self.job() => {
+            Announcement::OtherJob(job, true) if !joined && job == self.job() => {
+                let cause = coscatter_base::LaunchCommand::REFUSAL.into();
+                self.refusal = Some((Stop::CannotJoin { rank: self.member_info().rank, cause }, now));
+            }
+            Announcement::OtherJob(job, false) if !joined && job == self.job() => {
                 let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.member_info().rank, its, jobs }, now));
             }

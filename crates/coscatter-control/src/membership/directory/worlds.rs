@@ -35,7 +35,7 @@ impl Directory {
         let Some(other) = ours.compare(&id) else {
             // So no claim of another launch reaches a roster by way of a rank that knows of none.
             if self.epoch.is_none() {
-                (ours.seeds, ours.launch) = (ours.seeds.or(id.seeds), ours.launch.or(id.launch));
+                ours.complete_from(&id);
             }
             return true;
         };
@@ -89,7 +89,7 @@ impl Directory {
     ///
     /// A rank that may only be ahead waits too. If it stopped, it would go on, and stay a world ahead of the others.
     fn hear_of_other_world(&mut self, now: Time, other: OtherId, waiting: Option<&MemberInfo>) {
-        let may_be_ahead = self.world.is_one_of_several && matches!(other, OtherId::Name | OtherId::Earlier);
+        let may_be_ahead = self.world.is_one_of_several && other == OtherId::Name;
         match waiting {
             Some(_) if self.may_give_way(other) => {}
             Some(member_info) if self.epoch.is_some() => self.turn_away(member_info, other),

@@ -10,8 +10,11 @@
 //!
 //! Names only tell the channels which incarnation is the newer. A process that prevails takes a greater one.
 
+mod provenance;
+
 use crate::history::state::Epoch;
-use coscatter_base::{EpochId, Incarnation, MemberInfo, Time};
+use coscatter_base::{EpochId, Incarnation, LaunchCommand, MemberInfo, Time};
+use provenance::Provenance;
 use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -50,8 +53,7 @@ pub(crate) struct Claim {
     age: Duration,
     /// The history, the number and the id of the last epoch that it is known to have joined.
     joined: Option<(EpochId, u64, EpochId)>,
-    /// Whoever has this copy saw it join. Hearsay can understate an age by any amount.
-    is_witnessed: bool,
+    provenance: Provenance,
     /// Its wall clock at its start, which decides only where ages cannot.
     first_name: Incarnation,
     /// The rivals that it has settled with, and how often that list has changed.
@@ -79,12 +81,22 @@ impl Claim {
 
     /// The claim, for one who has only been told of it.
     pub fn as_hearsay(&self) -> Claim {
-        Claim { is_witnessed: false, ..self.clone() }
+        Claim { provenance: self.provenance.witnessed(false), ..self.clone() }
+    }
+
+    /// The claim, for a saved state.
+    pub fn into_saved(self) -> Claim {
+        Claim { provenance: Provenance::new(self.provenance.is_witnessed(), None), ..self }
     }
 
     /// Whether this is a member's claim, and `rival` means another job.
     fn is_foreign(&self, rival: &Claim) -> bool {
-        self.is_witnessed && self.job != rival.job
+        let is_other_launch = self
+            .provenance
+            .command()
+            .zip(rival.provenance.command())
+            .is_some_and(|(own, its)| !its.may_succeed(own));
+        self.provenance.is_witnessed() && (self.job != rival.job || is_other_launch)
     }
 
     fn ground(&self, rival: Incarnation) -> Option<Ground> {
@@ -98,7 +110,8 @@ impl Claim {
 
     /// Silence is not enough against a process that has joined: it may have done so since.
     pub fn has_settled_with(&self, rival: &Claim) -> bool {
-        self.ground(rival.name()) >= Some(if rival.is_witnessed { Ground::Proof } else { Ground::Silence })
+        self.ground(rival.name())
+            >= Some(if rival.provenance.is_witnessed() { Ground::Proof } else { Ground::Silence })
     }
 
     /// Whether it has joined an epoch that is none of these.
@@ -140,10 +153,16 @@ impl Held {
     /// Takes in more news of the same incarnation, and says if it has settled with more rivals.
     fn refresh(&mut self, now: Time, news: Claim) -> bool {
         let (known, is_amended) = (self.at(now), news.version > self.claim.version);
-        let (age, is_witnessed) = (known.age.max(news.age), known.is_witnessed || news.is_witnessed);
+        let (age, is_witnessed) =
+            (known.age.max(news.age), known.provenance.is_witnessed() || news.provenance.is_witnessed());
         let joined = known.joined.into_iter().chain(news.joined).max_by_key(|&(_, number, _)| number);
         *self = Held {
-            claim: Claim { age, joined, is_witnessed, ..if is_amended { news } else { known } },
+            claim: Claim {
+                age,
+                joined,
+                provenance: known.provenance.witnessed(is_witnessed),
+                ..if is_amended { news } else { known }
+            },
             since: now,
         };
         is_amended
@@ -194,7 +213,11 @@ impl MemberSlot {
     /// The process that was last seen to join an epoch.
     pub fn member(&self, now: Time) -> Option<Claim> {
         let mut known = [&self.holder].into_iter().chain(self.ousted.as_deref());
-        known.find(|held| held.claim.is_witnessed).map(|held| held.at(now))
+        known.find(|held| held.claim.provenance.is_witnessed()).map(|held| held.at(now))
+    }
+
+    pub fn job(&self) -> u64 {
+        self.holder.claim.job
     }
 
     /// Whether `claim` would replace a member of another job.
@@ -223,7 +246,7 @@ impl MemberSlot {
         }
         self.unseated = None;
         let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
-        if last.claim.is_witnessed {
+        if last.claim.provenance.is_witnessed() {
             self.ousted = Some(last.into());
         }
         Change::Replaced
@@ -231,8 +254,11 @@ impl MemberSlot {
 
     /// `member` has joined `epoch`. Another process keeps the seat only if it is known to have started later.
     pub fn join(&mut self, now: Time, member: Claim, epoch: &Epoch) {
-        let member =
-            Claim { joined: Some((epoch.history, epoch.number, epoch.id)), is_witnessed: true, ..member };
+        let member = Claim {
+            joined: Some((epoch.history, epoch.number, epoch.id)),
+            provenance: member.provenance.witnessed(true),
+            ..member
+        };
         let known = std::mem::replace(self, MemberSlot::new(now, member));
         for held in known.ousted.as_deref().into_iter().chain([&known.holder]) {
             self.offer(now, held.at(now));
@@ -268,7 +294,7 @@ impl Contender {
             job,
             age,
             joined: None,
-            is_witnessed: false,
+            provenance: Provenance::Hearsay,
             first_name,
             succeeds,
             version: 0,
@@ -282,6 +308,10 @@ impl Contender {
 
     pub fn job(&self) -> u64 {
         self.claim.job
+    }
+
+    pub fn set_command(&mut self, command: Option<LaunchCommand>) {
+        self.claim.provenance = Provenance::new(false, command);
     }
 
     pub fn has_been_called(&self, name: Incarnation) -> bool {
@@ -312,7 +342,8 @@ impl Contender {
 
     /// It has begun `epoch`. To store one proves nothing: a rank 0 that wakes may finish a recovery that all have left.
     pub fn begin(&mut self, epoch: &Epoch) {
-        (self.claim.joined, self.claim.is_witnessed) = (Some((epoch.history, epoch.number, epoch.id)), true);
+        self.claim.joined = Some((epoch.history, epoch.number, epoch.id));
+        self.claim.provenance = self.claim.provenance.witnessed(true);
     }
 
     pub fn rename(&mut self, name: Incarnation) {
@@ -362,7 +393,7 @@ impl Contender {
         let may_win = may_be_close && rival.first_name < self.claim.first_name;
         // A late post makes any two starts look close. Only the rival's age against our present one shows it.
         let is_close = least_age.saturating_add(2 * CLOSE) > now;
-        match rival.is_witnessed {
+        match rival.provenance.is_witnessed() {
             _ if waited < GRACE => Verdict::Undecided,
             false => self.settle(rival.name(), Ground::Silence),
             true if may_be_close && waited < 3 * GRACE => Verdict::Undecided,

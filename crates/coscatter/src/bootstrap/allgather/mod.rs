@@ -21,10 +21,23 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// What each rank adds to an allgather: room for a [`Machine`], two flags and a public key, or for a complaint.
+/// What each rank adds to an allgather: room for a [`Machine`], two flags, a rank and a public key, or for a complaint.
 const SLOT_BYTES: usize = 512;
 
 impl Config {
+    /// For a process whose `MPI_COMM_WORLD` has one rank: fails if a launcher has started several.
+    ///
+    /// MPI makes each process a job of its own under a launcher that it does not know, and each would sum alone.
+    pub fn for_mpi_singleton(self) -> Result<Config> {
+        if (self.rank, self.size) == (0, 1) {
+            return Ok(self);
+        }
+        let problem = "is needed, since a launcher has started several ranks, and MPI takes this one for the only one. \
+                       Start the program with its own MPI's launcher, or join without a communicator. For a world of one, \
+                       set COSCATTER_RANK=0 and COSCATTER_SIZE=1";
+        Err(Error::bad_setting("COSCATTER_RANK", problem))
+    }
+
     /// Collective: settles the seeds and the key among `size` ranks that can already talk, so that they
     /// can [`join`](crate::World::join) with neither configured.
     ///
@@ -50,9 +63,10 @@ impl Config {
         let here = config.as_ref().map_err(Error::clone).and_then(|config| {
             let public_key = agreement.as_ref().map_err(Error::clone)?.public_key();
             let chosen = [config.is_stored(), config.store.is_some()];
-            Ok((Machine::here(config.interface.as_deref())?, chosen, public_key))
+            let launched_as = config.enclosing.rank_among_more_than(size);
+            Ok((Machine::here(config.interface.as_deref())?, chosen, launched_as, public_key))
         });
-        let (machines, chosen, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<Bits>) =
+        let (machines, chosen, launched_as, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<_>, Vec<Bits>) =
             group.share(here)?.into_iter().collect();
         let (mut config, agreement) = (config?, agreement?);
         if chosen.iter().any(|[is_stored, _]| *is_stored) {
@@ -80,6 +94,8 @@ impl Config {
 
         (config.rank, config.size) = (rank, size);
         config.forget_launcher();
+        // All ranks name their part of the launch after the first.
+        config.enclosing.places.iter_mut().for_each(|(rank, _)| *rank = launched_as[0].unwrap_or(*rank));
         (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)

@@ -3,7 +3,7 @@
 //! | `durability` | with a store | without one |
 //! |---|---|---|
 //! | `Stored` | stored | refused |
-//! | `Bare` | bare | bare |
+//! | `Bare` | bare, but refused if the environment says so and the user has named the store | bare |
 //! | `Auto`, with a key of the user's | stored | refused, since such a job can be restarted, and may count on its results |
 //! | `Auto`, with no key, a launcher's or a communicator's | stored | bare |
 
@@ -53,6 +53,17 @@ impl Config {
 
     /// Fails unless the world can have the durability that its user counts on.
     pub(crate) fn check_store(&self) -> Result<()> {
+        if self.durability == Durability::Bare
+            && self.is_durability_inherited
+            && (self.names_store() || self.resize)
+        {
+            let other =
+                if self.resize { "COSCATTER_RESIZE (or --resize)" } else { "COSCATTER_STORE (or --store)" };
+            let problem = format!(
+                "is `bare` in the environment, so nothing would be resumed or saved, though {other} is given; unset one of them"
+            );
+            return Err(Error::bad_setting("COSCATTER_DURABILITY", problem));
+        }
         let problem = match (self.durability, &self.store, self.users_key()) {
             (Durability::Bare, ..) | (Durability::Auto, None, None) => return Ok(()),
             (_, Some(store), _) if !is_deleted_by_launcher(store) => return Ok(()),

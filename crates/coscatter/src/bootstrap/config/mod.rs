@@ -2,6 +2,7 @@
 
 mod default_store;
 mod durability;
+mod marks;
 mod program;
 mod seeds;
 mod start;
@@ -10,14 +11,16 @@ mod table;
 mod tests;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
-pub(crate) use crate::bootstrap::launchers::ancestors_below_launcher;
+pub(crate) use crate::bootstrap::launchers::{LOCATOR, ancestors_below_launcher};
 pub use default_store::{TEMPORARY_STORE, is_temporary};
 pub use durability::Durability;
+pub use marks::{LAUNCH, LaunchMarks};
+pub(crate) use program::is_broadcast_copy;
 pub(crate) use seeds::MovedSeeds;
-pub use start::{EARLIER_CLOSES, LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
+pub use start::{EARLIER_CLOSES, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::bootstrap::key::Key;
-use crate::bootstrap::launchers::{Launch, Nearest, Placement};
+use crate::bootstrap::launchers::{Enclosing, Launch, Nearest, Placement, Variables};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;
@@ -63,8 +66,8 @@ pub struct Config {
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
-    /// `COSCATTER_WORLD`: only ranks with the same name join each other, and stores don't record it. Default: `job` if that
-    /// was set, or else the program with its arguments. See [the whole rule](crate::reference::launching).
+    /// `COSCATTER_WORLD`: only ranks with the same name join each other, and a store is refused to any other. Default: the
+    /// program with its arguments, and `job` if that was set. See [the whole rule](crate::reference::launching).
     pub world: Option<String>,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
@@ -119,7 +122,10 @@ pub struct Config {
     /// What another launcher says about the job.
     launch: Option<Launch>,
     /// It has none if it was started by hand, or joins from a communicator.
-    pub(crate) start: Option<Start>,
+    pub(crate) start: Option<Box<Start>>,
+    pub(crate) enclosing: Enclosing,
+    /// It is the environment that has set `durability`, and not the program.
+    is_durability_inherited: bool,
 }
 
 impl Default for Config {
@@ -161,6 +167,8 @@ impl Default for Config {
             temporary_folder: None,
             launch: None,
             start: None,
+            enclosing: Enclosing::default(),
+            is_durability_inherited: false,
         }
     }
 }
@@ -205,14 +213,17 @@ impl Config {
             .filter(|(_, value)| !value.is_empty())
             .map(|(name, value)| (name.to_string_lossy().into_owned(), value))
             .collect();
-        let placement = Placement::find(&variables.iter().collect(), nearest.as_ref())?;
+        let as_text = Variables::from_iter(&variables);
+        let placement = Placement::find(&as_text, nearest.as_ref())?;
+        let enclosing = marks::enclosing(&as_text, placement.is_by_ours);
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
-        let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours);
-        let mut config = Config { temporary_folder, start, ..Config::default() };
+        let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours).map(Box::new);
+        let mut config = Config { temporary_folder, start, enclosing, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }
+        config.is_durability_inherited = has("COSCATTER_DURABILITY");
         if config.is_stored() {
             config.durability = Durability::Stored;
         }
@@ -264,11 +275,18 @@ impl Config {
         if let Some(error) = self.unknown_place.take().or(self.not_alone.take().filter(|_| self.size == 1)) {
             return Err(error);
         }
-        let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
+        let Some(mut launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
         let start = self.start.get_or_insert_default();
         start.launcher = launch.launcher;
         start.launch += &launch.id;
-        start.name = Some(launch.id.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
+        start.marks.allocation = launch.allocation.take();
+        if launch.is_named {
+            start.name = Some(launch.id.clone());
+        } else if start.place.is_none() {
+            start.is_anonymous = true;
+            // Jobs that differ only in their names then have their own seeds and keys too.
+            launch.id.extend(self.world.as_deref().filter(|_| !launch.id.is_empty()));
+        }
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
             self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;

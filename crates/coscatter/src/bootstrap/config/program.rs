@@ -12,11 +12,19 @@ pub(super) fn name() -> String {
     let mut words = std::env::args_os().map(PathBuf::from);
     // Unlike `current_exe`, this outlasts a rebuild of a running program.
     let program = words.next().unwrap_or_default();
+    if is_broadcast_copy(&program) {
+        return String::new();
+    }
     let is_host = is_interpreter(&program)
         || std::env::current_exe().is_ok_and(|it| is_interpreter(&it))
         || has_loaded_the_c_library();
     let name = if is_host { script_name(&program, words.next()) } else { file_name(&program) };
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
+}
+
+/// `srun --bcast` calls its copies `slurm_bcast_JOB.STEP_NODE`, which says nothing about the program.
+pub(crate) fn is_broadcast_copy(program: &Path) -> bool {
+    file_name(program).starts_with("slurm_bcast_")
 }
 
 fn file_name(path: &Path) -> String {

@@ -1,13 +1,11 @@
 //! The start of a rank by a launcher. The rank may be a script, which runs one process after another.
 
+use super::marks::{self, LAUNCH, LaunchMarks};
 use crate::bootstrap::launchers::OUR_LAUNCHER;
 use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-
-/// The name of the [`launch_variable`].
-pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
 
 /// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
 pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
@@ -36,8 +34,11 @@ pub(crate) struct Start {
     pub store: Option<PathBuf>,
     /// See [`EARLIER_CLOSES`].
     pub earlier_closes: Option<String>,
-    /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
+    /// The launcher's name for the job, if all ranks get the same.
     pub name: Option<String>,
+    /// Nothing tells this launch from another, so the user must.
+    pub is_anonymous: bool,
+    pub marks: LaunchMarks,
     /// The seeds that were drawn from that.
     pub drawn: Vec<SocketAddr>,
 }
@@ -51,7 +52,10 @@ impl Start {
         let store = std::path::absolute(words.next()?).ok();
         let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
         let earlier_closes = variable(EARLIER_CLOSES).and_then(|it| Some(it.to_str()?.to_owned()));
+        let marks = marks::read(variable(marks::VARIABLE).and_then(|it| it.to_str()));
         Some(Start {
+            name: marks.is_whole.then(|| launch.clone()),
+            marks,
             launch,
             launcher: OUR_LAUNCHER,
             place: Some((rank, size)),

@@ -30,7 +30,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
         text::name(text).map(|name| (config.job, config.default_job) = (name, None))
     }),
     ("COSCATTER_WORLD", |config, text| text::name(text).map(|name| config.world = Some(name))),
-    ("COSCATTER_DURABILITY", |config, text| choice(text, DURABILITIES).map(|it| config.durability = it)),
+    ("COSCATTER_DURABILITY", |config, text| {
+        choice(text, DURABILITIES).map(|it| (config.durability, config.is_durability_inherited) = (it, false))
+    }),
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
     ("COSCATTER_KEEP", |config, text| number(text).map(|keep| config.keep = keep)),

@@ -2,6 +2,15 @@
 
 use std::fs;
 
+/// How the name of the file begins that a running rank holds open.
+pub(crate) const LOCATOR: &str = "coscatter-badge";
+
+pub(super) fn is_running_rank(pid: &str) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let mut files = descriptors.filter_map(|it| fs::read_link(it.path()).ok());
+    files.any(|file| file.to_string_lossy().starts_with(&format!("/memfd:{LOCATOR}")))
+}
+
 pub(super) fn field(pid: &str, name: &str) -> Option<String> {
     let status = fs::read(format!("/proc/{pid}/status")).ok()?;
     Some(String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix(name))?.trim().to_owned())

@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 /// An environment, without its empty variables.
+#[derive(Default)]
 pub(crate) struct Variables(BTreeMap<String, String>);
 
 impl<N: AsRef<OsStr>, V: AsRef<OsStr>> FromIterator<(N, V)> for Variables {
@@ -28,8 +29,12 @@ impl Variables {
         Some(pairs.collect())
     }
 
-    pub(super) fn get(&self, name: &str) -> Option<&str> {
+    pub(crate) fn get(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(|value| value.trim())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(super) fn has(&self, name: &str) -> bool {
@@ -52,7 +57,7 @@ impl Variables {
         let variable = |name| Some(Variable { name, value: self.get(name)?.to_owned() });
         let users = || variable("COSCATTER_SIZE").filter(|_| !self.has("COSCATTER_RANK"));
         let (rank, size) = (variable(rank)?, size.and_then(variable).or_else(users));
-        Some(Claim { rank, size, id: String::new(), machines: Machines::Unknown })
+        Some(Claim { rank, size, id: String::new(), is_id_shared: false, machines: Machines::Unknown })
     }
 }
 
@@ -83,6 +88,8 @@ pub(super) struct Claim {
     pub rank: Variable,
     pub size: Option<Variable>,
     pub id: String,
+    /// Other launches have that id too, as a rule.
+    pub is_id_shared: bool,
     pub machines: Machines,
 }
 

@@ -62,15 +62,25 @@ fn torchrun(variables: &Variables) -> Option<Claim> {
     let claim = pytorchs_convention(variables).filter(|_| variables.has("TORCHELASTIC_RUN_ID"))?;
     let errors = Path::new(variables.get("TORCHELASTIC_ERROR_FILE").unwrap_or_default());
     let attempt = errors.ancestors().nth(2).unwrap_or(Path::new("")).to_string_lossy();
-    let id = variables.all(&["TORCHELASTIC_RUN_ID", "MASTER_ADDR", "MASTER_PORT"]);
-    Some(claim.with_id(id, &attempt))
+    let mut id = variables.all(&["TORCHELASTIC_RUN_ID", "MASTER_ADDR", "MASTER_PORT"]);
+    let mut is_id_shared = variables.get("TORCHELASTIC_RUN_ID") == Some("none")
+        && (claim.machines != Machines::One || attempt.is_empty());
+    // A step of Slurm that has all the agents names their launch.
+    let step = variables.all(&["SLURM_JOB_ID", "SLURM_STEP_ID", "GROUP_WORLD_SIZE"]);
+    if is_id_shared
+        && !step.is_empty()
+        && variables.get("SLURM_STEP_NUM_TASKS") == variables.get("GROUP_WORLD_SIZE")
+    {
+        (id, is_id_shared) = (format!("{id}.{step}"), false);
+    }
+    Some(Claim { is_id_shared, ..claim }.with_id(id, &attempt))
 }
 
 /// DeepSpeed, Kubeflow and others. Programs set a size of 1 themselves, to use PyTorch in one process.
 fn pytorch(variables: &Variables) -> Option<Claim> {
     let is_meant = variables.has("WORLD_SIZE") && variables.has("MASTER_ADDR");
     let claim = pytorchs_convention(variables).filter(|claim| is_meant && !claim.is_alone())?;
-    Some(claim.with_id(variables.all(&["MASTER_ADDR", "MASTER_PORT"]), ""))
+    Some(Claim { is_id_shared: true, ..claim }.with_id(variables.all(&["MASTER_ADDR", "MASTER_PORT"]), ""))
 }
 
 fn pytorchs_convention(variables: &Variables) -> Option<Claim> {
@@ -103,14 +113,17 @@ fn open_mpi(variables: &Variables) -> Option<Claim> {
 }
 
 /// MPICH, Intel MPI and MVAPICH. It names no job, but one machine's ranks descend from one proxy, and all proxies
-/// call one port.
+/// call one port. Jobs that `MPI_Comm_spawn` starts share those with their parent, so they have no id.
 fn hydra(variables: &Variables) -> Option<Claim> {
     let claim = pmi(variables)?.with_local_size(Some(variables.get("MPI_LOCALNRANKS")?));
     let proxy = ancestors().find(|pid| program_name(pid).is_some_and(|name| HYDRA.contains(&&*name)));
-    let id = proxy.and_then(|proxy| match claim.machines {
-        Machines::One => process_name(&proxy),
-        _ => Some(format!("{} {}", control_port(&proxy)?, variables.any(&["SLURM_JOB_ID"]))),
-    });
+    let id =
+        proxy.filter(|_| variables.get("PMI_SPAWNED").is_none_or(|it| it == "0")).and_then(
+            |proxy| match claim.machines {
+                Machines::One => process_name(&proxy),
+                _ => Some(format!("{} {}", control_port(&proxy)?, variables.any(&["SLURM_JOB_ID"]))),
+            },
+        );
     Some(claim.with_id(id.unwrap_or_default(), ""))
 }
 

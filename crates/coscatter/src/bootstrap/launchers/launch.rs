@@ -29,8 +29,10 @@ pub(crate) struct Launch {
     pub id: String,
     /// The variable that gave the rank.
     pub rank_variable: &'static str,
-    /// It is a heterogeneous job of Slurm, whose parts have other ids.
-    pub has_parts: bool,
+    /// The id tells this launch from others, and all ranks have it. The parts of a heterogeneous job of Slurm each have their own.
+    pub is_named: bool,
+    /// The scheduler's id for the job in which it runs.
+    pub allocation: Option<String>,
     /// The launcher's name.
     pub launcher: &'static str,
     pub(super) machines: Machines,
@@ -70,7 +72,9 @@ impl Launch {
     pub fn key(&self, seeds: &[SocketAddr]) -> Parsed<Key> {
         let advice = "give all ranks the same secret, here or in COSCATTER_KEY_FILE";
         if self.id.is_empty() {
-            return Err(format!("{} does not tell this job from your others; {advice}", self.launcher()));
+            let (launcher, more) =
+                (self.launcher(), "and a COSCATTER_WORLD of their own, or join from a communicator");
+            return Err(format!("{launcher} does not tell this job from your others; {advice}, {more}"));
         }
         let folder =
             self.home.as_ref().ok_or_else(|| format!("there is no HOME; {advice}"))?.join(".coscatter");

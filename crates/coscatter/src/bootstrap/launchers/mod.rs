@@ -7,6 +7,7 @@
 mod ancestry;
 mod claim;
 mod daemon;
+mod enclosing;
 mod known;
 mod launch;
 mod nesting;
@@ -14,9 +15,10 @@ mod script;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use ancestry::{ancestors, started_at};
+pub(crate) use ancestry::{LOCATOR, ancestors, started_at};
 pub(crate) use claim::Variables;
-pub(crate) use daemon::{Nearest, ancestors_below_launcher};
+pub(crate) use daemon::{Nearest, ancestors_below_launcher, launched_process};
+pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
@@ -68,12 +70,21 @@ impl Placement {
             let size = claim.size.as_ref().map_or(Ok(1), |size| size.number())?;
             placement.rank_and_size = Some((claim.rank.number()?, size));
             placement.launch = Some(Launch {
+                is_named: !(claim.id.is_empty() || claim.is_id_shared || variables.has("SLURM_HET_SIZE")),
                 id: claim.id,
                 rank_variable: claim.rank.name,
-                has_parts: variables.has("SLURM_HET_SIZE"),
+                allocation: Enclosing::allocation(variables),
                 launcher: launcher.name,
                 machines: claim.machines,
                 home: variables.get("HOME").map(PathBuf::from),
+            });
+        } else if !variables.has("COSCATTER_SIZE") {
+            placement.not_alone = nearest.and_then(Nearest::launcher_of_several).map(|launcher| {
+                let problem = format!(
+                    "is needed, since this process runs under {launcher} and has none of its variables, as after `env \
+                     -i` or `sudo`; pass those on, or set COSCATTER_RANK=0 and COSCATTER_SIZE=1 for a world of one"
+                );
+                Error::bad_setting("COSCATTER_RANK", problem)
             });
         }
         Ok(placement)

@@ -19,6 +19,7 @@ impl Script {
         let launcher = LAUNCHERS.iter().find(|it| it.name == launcher)?;
         if !launcher.daemons.is_empty()
             && let Some(Nearest { daemon: Daemon::OfRanks(_), handed_down }) = Nearest::find()
+            && !handed_down.is_empty()
         {
             return Some(Script { pid: ancestors_below_launcher().last()?, environment: handed_down });
         }

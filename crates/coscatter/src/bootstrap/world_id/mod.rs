@@ -1,23 +1,24 @@
-//! A world has one id, used once. This works out a join's [`WorldId`], from the launch, a name and a count.
+//! A world has one id, used once. This works out a join's [`WorldId`] from the launch and a name, and who asks for its store.
 //!
-//! A join that follows a close means the next world, and one with a higher `COSCATTER_RESTARTS` the same again. Any other
-//! second use of a name could mean either, and is refused: here within a process, and by [`used`] within a rank's script.
+//! A join with a higher `COSCATTER_RESTARTS` means the same world again. Any other second use of a name may mean any
+//! case, since a rank may have passed over one. It is refused: here within a process, and by [`used`] within a rank.
 //! A refusal lasts, or a loop of tries would get past it.
 
 mod used;
 
 pub use used::remove_stale_ids;
 
-use crate::bootstrap::config::Config;
-use crate::bootstrap::launchers::{Script, change};
+use crate::bootstrap::config::{Config, is_broadcast_copy};
+use crate::bootstrap::launchers::{Script, change, launched_process};
 use crate::error::{Error, Result};
+use crate::os::close_on_fork::CloseOnFork;
+use crate::store::Applicant;
 use coscatter_base::WorldId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt::Debug;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// This process's last join, by a digest of where it was, and by one of its name.
@@ -28,8 +29,6 @@ struct LastJoin {
     restarts: u32,
     /// A forked child inherits the counts, and is another process all the same.
     pid: u32,
-    is_closed: Arc<AtomicBool>,
-    is_refused: bool,
 }
 
 /// One call of the join.
@@ -38,12 +37,13 @@ pub(crate) struct Joining {
     pub id: WorldId,
     /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
     pub is_one_of_several: bool,
-    /// The launcher has started this very program, and its command is the world's name. So a new name may only mean more steps.
-    pub may_be_renamed: bool,
+    /// See [`LaunchCommand::digest`](coscatter_base::LaunchCommand::digest).
+    pub command: Option<u64>,
+    pub applicant: Applicant,
     /// The digest of the name, and the count among the worlds with this store.
     in_store: (u64, u32),
-    /// Set it once the world has closed, before its caller hears of that.
-    pub is_closed: Arc<AtomicBool>,
+    /// Keeps the id from the rank's other processes, for as long as it is open.
+    pub reservation: Option<Arc<CloseOnFork>>,
 }
 
 impl Joining {
@@ -52,39 +52,67 @@ impl Joining {
         let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
         let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
         let in_store = (name, count((ranks, &config.store), name, config.restarts).count);
-        let may_be_renamed = script.is_none() && config.world.is_none();
+        let mut joining = Joining { applicant: applicant(config), in_store, ..Joining::default() };
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
-            return Ok(Joining { may_be_renamed, in_store, ..Joining::default() });
+            return Ok(joining);
         };
         // Posts and the names of files are open to others, who must not be able to try out guesses.
         let keyed = |value: &dyn Debug| first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]));
         // A set of ports, since a seed's name may lead to other addresses on other machines.
         let place = keyed(&(ranks, BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()))));
         let counted = count(place, name, config.restarts);
-        if counted.is_refused {
-            return Err(used_name("this process has used this world's name, and has not closed that world"));
+        if counted.count > 0 {
+            return Err(used_name("this process has used this world's name"));
         }
-        let mut id = WorldId { name: keyed(&name), count: counted.count, ..WorldId::default() };
-        let mut has_script = false;
-        if let Some(start) = &config.start {
-            id.launch = start.name.as_ref().map(|it| keyed(it));
-            id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
-                Some(written) => Some(keyed(&written)),
-                None => id.launch.filter(|_| start.drawn == config.seeds),
-            };
-            let in_launch = keyed(&(&start.launch, place, name));
-            let this_use = keyed(&(in_launch, id.count, config.restarts));
-            let refusal = || used_name("an earlier process of this rank has used this world's name");
-            has_script = used::claim(script.as_ref(), (in_launch, this_use), counted.is_first_of_name)?
-                .ok_or_else(refusal)?;
+        let id = &mut joining.id;
+        (id.name, joining.is_one_of_several) = (keyed(&name), !counted.is_first);
+        let Some(start) = &config.start else { return Ok(joining) };
+        if start.is_anonymous && config.world.is_none() {
+            let problem = format!(
+                "is needed, since {} does not tell this launch from your others, and two could be summed; give all its \
+                 ranks a name that no other job has, or give torchrun such an --rdzv-id",
+                start.launcher
+            );
+            return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
-        let is_one_of_several = has_script || !counted.is_first;
-        Ok(Joining { id, is_one_of_several, may_be_renamed, in_store, is_closed: counted.is_closed })
+        id.launch = start.name.as_ref().map(|it| keyed(it));
+        id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
+            Some(written) => Some(keyed(&written)),
+            None => id.launch.filter(|_| start.drawn == config.seeds),
+        };
+        if config.world.is_none() {
+            [id.allocation, id.folder] =
+                [&start.marks.allocation, &start.marks.folder].map(|it| it.as_ref().map(|it| keyed(it)));
+        }
+        joining.command = start.marks.command_of(config.rank).map(|it| keyed(&it));
+        let in_launch = keyed(&(&start.launch, place, name));
+        let this_use = keyed(&(in_launch, config.restarts));
+        joining.is_one_of_several |=
+            used::claim(script.as_ref(), (in_launch, this_use), counted.is_first_of_name)?
+                .ok_or_else(|| used_name("an earlier process of this rank has used this world's name"))?;
+        joining.reservation = used::reserve(this_use)?.map(Arc::new);
+        Ok(joining)
     }
 
     /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.
     pub fn folder(&self) -> String {
         format!("world-{:016x}-{}", self.in_store.0, self.in_store.1)
+    }
+}
+
+fn applicant(config: &Config) -> Applicant {
+    let enclosing = &config.enclosing;
+    // The one task of another launcher may be a shell, in which the user starts a job again and again.
+    let is_launched = enclosing.our_launch.is_some() || enclosing.rank_among_more_than(1).is_some();
+    let is_first_of_size = count((&config.store, config.size), 0, 0).is_first;
+    let is_resized_in_place = !count(&config.store, 0, 0).is_first && is_first_of_size && config.resize;
+    let process = (is_launched && !is_resized_in_place).then(launched_process).flatten();
+    Applicant {
+        job: config.job.clone(),
+        world: config.world.clone(),
+        part: enclosing.part(config.size),
+        start: process.map(|it| digest((it, config.restarts))),
+        has_own_folder: config.launchers_folder().is_some(),
     }
 }
 
@@ -97,12 +125,11 @@ fn used_name(how: &str) -> Error {
 }
 
 struct Counted {
+    /// The earlier joins of that name in that place, but for restarts.
     count: u32,
     /// This process has not called the join in that place yet, under any name.
     is_first: bool,
     is_first_of_name: bool,
-    is_refused: bool,
-    is_closed: Arc<AtomicBool>,
 }
 
 /// Worlds in different places never meet, and a rank may be in only some of them. So each place has its own counts.
@@ -110,34 +137,20 @@ fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
     let mut all = LAST_JOINS.lock().unwrap_or_else(PoisonError::into_inner);
     let (by_name, pid) = (all.entry(digest(place)).or_default(), std::process::id());
     let (is_first, last) = (by_name.is_empty(), by_name.remove(&name));
-    let (mut count, mut is_refused) = (0, false);
-    if let Some(last) = &last {
-        let is_next = restarts <= last.restarts;
-        count = last.count.wrapping_add(is_next.into());
-        is_refused = last.is_refused || (is_next && !last.is_closed.load(SeqCst));
-    }
-    let is_closed = Arc::<AtomicBool>::default();
-    by_name.insert(name, LastJoin { count, restarts, pid, is_closed: is_closed.clone(), is_refused });
-    Counted {
-        count,
-        is_first,
-        is_first_of_name: last.is_none_or(|last| last.pid != pid),
-        is_refused,
-        is_closed,
-    }
+    let count = last.as_ref().map_or(0, |last| last.count.saturating_add((restarts <= last.restarts).into()));
+    by_name.insert(name, LastJoin { count, restarts, pid });
+    Counted { count, is_first, is_first_of_name: last.is_none_or(|last| last.pid != pid) }
 }
 
 /// A digest of the world's name. It leaves out the store and the working folder that a launcher gave, which each machine
 /// may have for itself.
 fn name(config: &Config, script: Option<&Script>) -> u64 {
-    match (&config.world, config.given_job()) {
-        (Some(world), _) => lasting_digest(&[world.into()], &[None]),
-        (None, Some(job)) => lasting_digest(&[job.into()], &[subfolder(config)]),
-        (None, None) => {
-            let [folder, store] = script.map(Script::changes).unwrap_or_default();
-            lasting_digest(&command(), &[subfolder(config), folder, store])
-        }
+    if let Some(world) = &config.world {
+        return lasting_digest(&[world.into()], &[None]);
     }
+    let [folder, store] = script.map(Script::changes).unwrap_or_default();
+    let words = Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command()));
+    lasting_digest(&words, &[subfolder(config), folder, store])
 }
 
 /// It names folders of stores, so it is part of the stored format.
@@ -149,7 +162,8 @@ fn lasting_digest(words: &[OsString], paths: &[Option<PathBuf>]) -> u64 {
 
 fn command() -> Vec<OsString> {
     let mut words = std::env::args_os();
-    let program = words.next().and_then(|path| Some(Path::new(&path).file_name()?.to_owned()));
+    let program = words.next().filter(|it| !is_broadcast_copy(it.as_ref()));
+    let program = program.and_then(|path| Some(Path::new(&path).file_name()?.to_owned()));
     program.into_iter().chain(words).collect()
 }
 

@@ -10,61 +10,49 @@ fn config() -> Config {
     config
 }
 
-/// Joins and closes.
 fn id(config: &Config) -> WorldId {
-    let joining = Joining::begin(config).unwrap();
-    joining.is_closed.store(true, SeqCst);
-    joining.id
+    Joining::begin(config).unwrap().id
 }
 
 #[test]
-fn after_a_world_that_has_not_closed_a_name_serves_only_a_restart_and_a_refusal_lasts() {
+fn a_name_serves_again_only_for_a_restart_and_a_refusal_lasts() {
     let mut config = config();
-    let counts = [0, 1, 1, 2].map(|restarts| {
+    let are_taken = [0, 1, 1, 2].map(|restarts| {
         config.restarts = restarts;
-        Joining::begin(&config).ok().map(|it| it.id.count)
+        Joining::begin(&config).is_ok()
     });
-    assert_eq!(counts, [Some(0), Some(0), None, None]);
+    assert_eq!(are_taken, [true, true, false, false]);
     config.world = Some("next".into());
-    assert_eq!(id(&config).count, 0);
+    id(&config);
 }
 
 #[test]
-fn each_join_after_a_close_means_the_next_world_unless_the_restarts_have_risen() {
-    let mut config = config();
-    let counts = [0, 0, 1, 1, 2, 0, 1].map(|restarts| {
-        config.restarts = restarts;
-        id(&config).count
-    });
-    assert_eq!(counts, [0, 1, 1, 2, 2, 3, 3]);
-}
-
-#[test]
-fn each_name_rank_key_and_seed_has_its_own_count() {
+fn each_name_rank_key_and_seed_can_be_used_once() {
     let first = config();
-    let changes: [fn(&mut Config); 5] = [
+    let changes: [fn(&mut Config); 6] = [
+        |_| (),
         |it| it.world = Some("other".into()),
         |it| it.job = "another".into(),
         |it| it.rank = 1,
         |it| it.key = Some(Key::random()),
         |it| it.seeds[0].set_port(8),
     ];
-    for (earlier, change) in (0..).zip(changes) {
+    for change in changes {
         let mut other = first.clone();
         change(&mut other);
-        assert_eq!((id(&first).count, id(&other).count), (earlier, 0));
+        assert_eq!([(); 2].map(|()| Joining::begin(&other).is_ok()), [true, false]);
     }
 }
 
 #[test]
-fn the_worlds_name_goes_before_the_jobs_and_that_before_the_command() {
+fn the_worlds_name_goes_before_the_jobs_and_the_command() {
     let name_with = |settings: &[(&str, &str)]| {
         let mut config = Config::default();
         settings.iter().for_each(|(name, value)| config.set(name, value).unwrap());
         name(&config, None)
     };
     let (world, job) = ("COSCATTER_WORLD", "COSCATTER_JOB");
-    assert_eq!(name_with(&[(world, "a"), (job, "b")]), name_with(&[(job, "a")]));
+    assert_eq!(name_with(&[(world, "a"), (job, "b")]), name_with(&[(world, "a")]));
     assert_ne!(name_with(&[(job, "a")]), name_with(&[(job, "b")]));
     // So the ranks of a job that has stores can be given a name, and keep them.
     assert_ne!(name_with(&[(job, &Config::default().job)]), name_with(&[]));

@@ -5,8 +5,10 @@
 
 use crate::bootstrap::launchers::{Script, started_at};
 use crate::error::{Error, Result};
+use crate::os::close_on_fork::CloseOnFork;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{Pid, geteuid, test_kill_process};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -50,6 +52,20 @@ pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: b
             Err(Error::from_io(doing, error))
         }
     }
+}
+
+/// Fails if a living process has `id`, as the rank has whose daemon or background job this is. The id is the name of a
+/// local socket, which ends with its process. Gives nothing where there can be no such socket.
+pub(super) fn reserve(id: u64) -> Result<Option<CloseOnFork>> {
+    let open = || net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None);
+    let Ok(socket) = CloseOnFork::open(open) else { return Ok(None) };
+    let name = SocketAddrUnix::new_abstract_name(format!("world-of-coscatter-{id:016x}").as_bytes());
+    if name.and_then(|name| net::bind(&socket, &name)) == Err(Errno::ADDRINUSE) {
+        let problem = "is inherited from a process that is running as that rank, and would be shut out; start a rank's own \
+                       subprocesses with COSCATTER_RANK=0 and COSCATTER_SIZE=1, or end that process if it is left over";
+        return Err(Error::bad_setting("COSCATTER_RANK", problem));
+    }
+    Ok(Some(socket))
 }
 
 /// Removes the records of this user's scripts that have ended.

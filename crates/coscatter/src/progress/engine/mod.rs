@@ -89,7 +89,9 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             Default::default(),
         )
     };
-    let Joining { id: world, is_one_of_several, is_closed, .. } = joining.clone();
+    let Joining { id: world, is_one_of_several, command, .. } = *joining;
+    let command =
+        command.map(|digest| coscatter_base::LaunchCommand { digest, has_history: !found.blocks.is_empty() });
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(net_config(config, &settings, key, held_seeds))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
@@ -117,6 +119,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
             let mut node = Node::new(settings, boot);
             node.set_world(world, is_one_of_several);
+            node.set_command(command);
             node.set_contacts(observer.contacts.clone());
             node.set_names_store(is_stored && names_store);
             if may_resize {
@@ -134,7 +137,6 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
         let engine = shared.progress_lock.lock().take();
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
-        is_closed.store(matches!(end, End::Closed), std::sync::atomic::Ordering::SeqCst);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
             store.close_after(move || folder.iter().for_each(|it| it.note_close()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);

@@ -66,6 +66,9 @@ impl Job {
             ("COSCATTER_STORE", folder.path().display().to_string()),
             ("TMPDIR", folder.path().display().to_string()),
         ];
+        all.retain(|(name, _)| {
+            *name != "COSCATTER_STORE" || !settings.contains(&("COSCATTER_DURABILITY", "bare"))
+        });
         all.extend(settings.iter().map(|&(name, value)| (name, value.to_owned())));
         Job { running: BTreeMap::new(), hosts, clock_hours: 0, settings: all, folder }
     }

@@ -1,0 +1,72 @@
+//! What tells one `coscatter run` from another that has the same key and seeds.
+//!
+//! A launcher with all the ranks has a random id. Launchers on several machines do not talk to each other, and a lost
+//! machine is replaced by the same command. So those are one job only if they are alike in all that they can see.
+
+use crate::bootstrap::launchers::{Enclosing, LAUNCHED_RANK, Variables};
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::ops::Range;
+use std::path::Path;
+
+/// The variable in which `coscatter run` gives its id, its job's size and its store.
+pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
+pub(super) const VARIABLE: &str = "MARKS_OF_COSCATTER";
+
+/// What a launcher tells its ranks about itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaunchMarks {
+    /// It has all the ranks of its job.
+    pub(crate) is_whole: bool,
+    /// Which part of an outer launch or of a job array such a launcher is.
+    pub(crate) part: Option<String>,
+    /// Its working folder.
+    pub(crate) folder: Option<String>,
+    /// The scheduler's id for the job in which it runs.
+    pub(crate) allocation: Option<String>,
+    /// The ranks that the user gave it. Any other it has been granted by the job.
+    own_ranks: Range<usize>,
+    /// The store that the user gave it.
+    store: Option<String>,
+}
+
+impl LaunchMarks {
+    /// Those of this process, as the launcher of `own_ranks`. A spare has none, and may wait in an allocation of its own.
+    pub fn here(own_ranks: Range<usize>, size: usize, store: Option<&Path>) -> LaunchMarks {
+        let variables = Variables::from_iter(std::env::vars_os());
+        let is_whole = own_ranks.len() == size;
+        LaunchMarks {
+            is_whole,
+            part: enclosing(&variables, false).part(1).filter(|_| is_whole),
+            folder: std::env::current_dir().ok().map(|it| it.display().to_string()),
+            allocation: Enclosing::allocation(&variables).filter(|_| !own_ranks.is_empty()),
+            own_ranks,
+            store: store.map(|it| it.components().as_path().display().to_string()),
+        }
+    }
+
+    /// The variable that carries them, and its value.
+    pub fn variable(&self) -> (&'static str, OsString) {
+        (VARIABLE, serde_json::to_string(self).expect("text and numbers can be encoded").into())
+    }
+
+    /// What the same command would give `rank` again, if the user's command has started it.
+    pub(crate) fn command_of(&self, rank: usize) -> Option<[&Option<String>; 3]> {
+        self.own_ranks.contains(&rank).then_some([&self.folder, &self.allocation, &self.store])
+    }
+}
+
+pub(super) fn read(text: Option<&str>) -> LaunchMarks {
+    text.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
+}
+
+/// The launches in which a process with these variables runs. `coscatter run` speaks for all that is outside it.
+pub(super) fn enclosing(variables: &Variables, is_by_ours: bool) -> Enclosing {
+    let mut enclosing = Enclosing::of_others(variables);
+    let Some(mut words) = variables.get(LAUNCH).map(|it| it.split(' ')) else { return enclosing };
+    enclosing.our_launch = words.next().map(Into::into);
+    let number = |text: Option<&str>| text?.parse().ok();
+    enclosing.places.retain(|_| !is_by_ours);
+    enclosing.places.extend(number(variables.get(LAUNCHED_RANK)).zip(number(words.next())));
+    Enclosing { outer_part: read(variables.get(VARIABLE)).part, ..enclosing }
+}

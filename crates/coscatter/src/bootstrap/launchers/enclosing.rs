@@ -1,0 +1,47 @@
+//! The launches and the scheduler's job in which a process runs, whichever of them has given it its rank.
+
+use super::claim::Variables;
+use super::known::LAUNCHERS;
+
+/// Schedulers' ids for a job, and for a task of an array.
+const ALLOCATIONS: &[&str] = &["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"];
+const ARRAY_TASKS: &[&str] =
+    &["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "LSB_JOBINDEX", "SGE_TASK_ID"];
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Enclosing {
+    /// The rank and the size that each launcher has given.
+    pub places: Vec<(usize, usize)>,
+    /// The part that all of those are of something larger, such as a job array.
+    pub outer_part: Option<String>,
+    /// The id of the nearest `coscatter run`.
+    pub our_launch: Option<String>,
+}
+
+impl Enclosing {
+    /// What the variables of other launchers than ours say.
+    pub fn of_others(variables: &Variables) -> Enclosing {
+        let claims = LAUNCHERS.iter().filter_map(|launcher| (launcher.read)(variables));
+        let places = claims.filter_map(|it| Some((it.rank.number().ok()?, it.size?.number().ok()?)));
+        // LSF and Grid Engine set theirs outside arrays too.
+        let mut tasks = ARRAY_TASKS.iter().filter_map(|&name| Some((name, variables.get(name)?)));
+        let task = tasks.find(|it| !matches!(it, ("LSB_JOBINDEX", "0") | (_, "undefined")));
+        let outer_part = task.map(|(_, task)| format!("task-{task}"));
+        Enclosing { places: places.collect(), outer_part, our_launch: None }
+    }
+
+    /// Tells a world of `size` ranks from those that may run beside it. There is nothing if it has all the ranks there are.
+    pub fn part(&self, size: usize) -> Option<String> {
+        let rank = self.rank_among_more_than(size).map(|rank| format!("rank-{rank}"));
+        self.outer_part.iter().cloned().chain(rank).reduce(|outer, inner| format!("{outer}.{inner}"))
+    }
+
+    pub fn rank_among_more_than(&self, size: usize) -> Option<usize> {
+        self.places.iter().find(|(_, all)| *all > size).map(|(rank, _)| *rank)
+    }
+
+    /// The scheduler's id for the job. The parts of a heterogeneous one each have their own, so that has none.
+    pub fn allocation(variables: &Variables) -> Option<String> {
+        Some(variables.any(ALLOCATIONS)).filter(|id| !id.is_empty() && !variables.has("SLURM_HET_SIZE"))
+    }
+}
