@@ -132,6 +132,7 @@ impl Directory {
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
         // Its store may have taken most of its timeout to open, so its age counts too.
         let impatient = away.is_none() && (self.gap > 30 * FIRST_GAP || now > 60 * FIRST_GAP);
+        let is_member = away.is_some() && self.is_on_roster() && !self.objects();
         let away = away.unwrap_or_default();
         let roster = (voice == Voice::AllMemberInfos && !self.is_small()).then(|| self.roster_digest());
         let hello = match &self.refusal {
@@ -154,6 +155,10 @@ impl Directory {
         // The seeds take about a thousand posts a second from the whole job, however large it is.
         let per_rank = Duration::from_millis(self.member_info().job_config.size.into());
         self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
+        // A newcomer needs to hear from only a few of the members, and all of them together can fill a seed's link.
+        if !self.is_small() && is_member && self.member_info().rank != Rank(0) {
+            self.gap = self.gap.max((50 * per_rank).min(2 * AWAY_LIFE / 3));
+        }
         let jitter = (mix(self.member_info().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
         (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
     }

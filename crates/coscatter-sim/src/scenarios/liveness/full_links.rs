@@ -29,10 +29,9 @@ fn known_issue_a_death_is_heard_late_behind_a_link_that_slows_from_1000_to_1_mbi
     assert!(took < ms(1000), "heard late: {took:?}");
 }
 
-/// The simulator gives posts no time on a link. Real ones fill half of a seed's 2 Mbit/s, and so prolong the recovery.
+/// The simulator gives posts no time on a link. Real ones that fill a seed's 2 Mbit/s prolong the recovery.
 #[test]
-#[should_panic(expected = "bytes a second")]
-fn known_issue_members_that_wait_for_a_recovery_leave_most_of_a_slow_link_to_the_seed_free() {
+fn members_that_wait_for_a_recovery_leave_most_of_a_slow_link_to_the_seed_free() {
     let mut trial = Trial::for_counting(40, 1, Policy::Adaptive, 64 << 20).unwrap();
     // It stands for a rank whose answer to the membership check is late.
     trial.job.set_paused(39, true);
@@ -43,4 +42,18 @@ fn known_issue_members_that_wait_for_a_recovery_leave_most_of_a_slow_link_to_the
     trial.pass(ms(6000));
     let each_second = trial.job.net.posted_bytes / 6;
     assert!(each_second < 250_000 / 5, "{each_second} bytes a second");
+}
+
+/// This leaves out each post's connection, which takes most of a real link.
+#[test]
+#[should_panic(expected = "bytes in the first second")]
+fn known_issue_many_joiners_leave_most_of_a_slow_link_to_the_seed_free() {
+    let mut trial = Trial::for_counting(40, 1, Policy::Adaptive, 64 << 20).unwrap();
+    trial.job.set_paused(39, true);
+    (0..30).for_each(|pid| trial.job.kill(pid));
+    (0..30).for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    trial.job.net.posted_bytes = 0;
+    trial.pass(ms(1000));
+    let bytes = trial.job.net.posted_bytes;
+    assert!(bytes < 250_000 / 5, "{bytes} bytes in the first second");
 }
