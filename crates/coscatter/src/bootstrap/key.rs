@@ -51,6 +51,7 @@ impl Key {
     }
 
     /// A tag of `parts` that only a holder of the key can make. Tags compare in constant time.
+    #[inline(never)] // The hasher takes 2 KiB of a stack that may be small.
     pub(crate) fn tag(&self, parts: &[&[u8]]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.bytes);
         for part in parts {

@@ -109,9 +109,10 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let moved_seeds = MovedSeeds::of(config)?;
     let engine_requests = requests.clone();
     // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
-    let large = Box::new((boot, net, observer, store, folder));
+    // One box for all would first be put together on that stack.
+    let (boot, net, observer, folder) = (Box::new(boot), Box::new(net), Box::new(observer), Box::new(folder));
     let thread = threads::spawn("coscatter", move || {
-        let (boot, net, observer, store, folder) = *large;
+        let (boot, net, observer, folder) = (*boot, *net, *observer, *folder);
         let mut logs = Logs::share(subscriber);
         let (requests, mut store) = (engine_requests, store);
         let shared = Arc::new(Shared::new(alarm, stack, &logs));
