@@ -41,7 +41,7 @@ pub enum DiskRequest {
     Reread,
     /// Look for other ranks' stores beside this one.
     LookBeside,
-    /// List the stores beside this one that have a saved state. If the folders are many, only those whose
+    /// List the stores beside this one that have a saved state or a block. If the folders are many, only those whose
     /// numbers leave the first as their remainder by the second.
     FindStores(u32, u32),
     /// Lock and verify the stores in the folders of these ranks, and let go of any that were annexed before. This changes none.
@@ -63,8 +63,8 @@ pub struct AnnexedStore {
     pub id: u64,
     /// Where this process has it.
     pub location: Location,
-    /// Its saved state.
-    pub saved: Bytes,
+    /// Its saved state, unless it has lost that.
+    pub saved: Option<Bytes>,
     /// Its sealed blocks, each with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
 }
@@ -137,7 +137,7 @@ pub enum DiskReply {
     /// Answers [`DiskRequest::FindStores`].
     Found(Vec<OtherStore>),
     /// Answers [`DiskRequest::Annex`] with the stores that could be had.
-    Annexed(Vec<AnnexedStore>),
+    Annexed(Result<Vec<AnnexedStore>, String>),
 }
 
 /// Where a process has its store. A copy of the store has its id, and only this tells the two apart.

@@ -173,7 +173,7 @@ impl Disk {
                 Some(DiskReply::Reread)
             }
             DiskRequest::FindStores(..) => Some(DiskReply::Found(self.others(|_| true))),
-            DiskRequest::Annex(ranks) => Some(DiskReply::Annexed(self.annex(ranks))),
+            DiskRequest::Annex(ranks) => Some(DiskReply::Annexed(Ok(self.annex(ranks)))),
             DiskRequest::SaveAnnexed(states) => self.save_annexed(states),
             DiskRequest::DropAnnexed(blocks) => {
                 let mut beside = self.beside.borrow_mut();
@@ -258,7 +258,7 @@ impl Disk {
         let annex = |&rank: &Rank| {
             let Image { id, location, saved, sealed, .. } = self.beside.borrow().get(&rank)?.clone();
             let blocks = sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect();
-            Some(AnnexedStore { rank, id, location, saved: saved?, blocks })
+            Some(AnnexedStore { rank, id, location, saved, blocks })
         };
         self.annexed.iter().filter_map(annex).collect()
     }

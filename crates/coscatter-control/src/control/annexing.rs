@@ -9,7 +9,7 @@ use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
 use crate::history::state::{Fence, Memory, RecoveryState};
 use crate::membership::members::SavedMembers;
 use crate::recovery::{Attempt, Step};
-use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop};
+use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, mix};
 use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
@@ -64,7 +64,6 @@ impl Control {
     /// Lets the job resume with another number of ranks.
     pub fn allow_resize(&mut self) {
         self.directory.may_resize = self.settings.job_config.durability == Durability::Stored;
-        self.out.retain(|it| !matches!(it, Output::Stopped(Stop::OtherSize { .. })));
     }
 
     /// Those of `stores` that are this job's, and that no rank has.
@@ -91,9 +90,14 @@ impl Control {
         let ((part, parts), strays) = (self.share(mail), self.strays(mail, stores));
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
         for store in strays {
-            let Some(Ok((memory, members))) = store.saved.as_deref().map(decode_state) else { continue };
+            let Ok(saved) = store.saved.as_deref().map(decode_state).transpose() else { continue };
+            let (has_state, (memory, members)) = (saved.is_some(), saved.unwrap_or_default());
+            // Its name was in its state. All hosts that share the disk give it this one.
+            let by_place =
+                mix(mix(store.location.inode) ^ store.location.born.unwrap_or(0)) ^ u64::from(store.rank.0);
             attempt.inventory.add_candidate(Candidate {
-                store: store.id,
+                store: if has_state { store.id } else { by_place },
+                has_state,
                 folder: store.rank,
                 finder: mail.me,
                 is_finders_share: store.rank.0 % parts == part,
@@ -120,21 +124,32 @@ impl Control {
     }
 
     /// The disk has annexed `stores`, whose blocks come with the memories in their labels. This rank's has the blocks `own`.
-    pub fn annexed(&mut self, mail: &mut Mail, stores: Vec<AnnexedStore>, own: &[BlockId]) {
+    pub fn annexed(&mut self, mail: &mut Mail, stores: Result<Vec<AnnexedStore>, String>, own: &[BlockId]) {
         self.annexing.unanswered = self.annexing.unanswered.saturating_sub(1);
         let is_asked = |it: &&mut Attempt| it.step == Step::Annex && self.annexing.unanswered == 0;
         let Some(attempt) = self.attempt.as_mut().filter(is_asked) else { return };
+        let stores = match stores {
+            Ok(stores) => stores,
+            Err(cause) => {
+                self.attempt = None;
+                return self.withdraw(mail.now, cause);
+            }
+        };
         let (topology, mut all) = (attempt.roster.topology(), RecoveryState::default());
         let mut reported = BTreeSet::from_iter(own.iter().map(|id| id.owner));
         own.iter().for_each(|&id| attempt.inventory.add_block(id));
         for AnnexedStore { rank: folder, id, location, saved, blocks } in stores {
-            let place = attempt
-                .annexed
-                .iter()
-                .position(|it| (it.store, it.folder, it.finder) == (id, folder, mail.me));
-            let Some((place, (saved, members))) = place.zip(decode_state(&saved).ok()) else { continue };
+            let is_this = |it: &Candidate| {
+                (it.folder, it.finder) == (folder, mail.me) && (it.store == id || saved.is_none())
+            };
+            let Some(place) = attempt.annexed.iter().position(is_this) else { continue };
+            let Ok((saved, members)) = saved.as_deref().map(decode_state).transpose().map(Option::unzip)
+            else {
+                continue;
+            };
+            let members = members.unwrap_or_default();
             let labels = blocks.iter().filter_map(|(_, label)| Some(decode_state(label).ok()?.0));
-            let (memory, other_labels) = Memory::recall(Some(saved), labels.collect());
+            let (memory, other_labels) = Memory::recall(saved, labels.collect());
             let (origin, blocks) =
                 (members.origin(&memory, &location), Vec::from_iter(blocks.iter().map(|it| it.0)));
             blocks.iter().for_each(|&id| attempt.inventory.add_block(id));

@@ -146,19 +146,14 @@ impl Control {
         };
         let (saved, members) = saved.as_ref().and_then(&mut read).unzip();
         let labels = Vec::from_iter(labels.iter().filter_map(|it| Some(read(it)?.0)));
-        let has_blocks = !labels.is_empty();
         let (memory, other_labels) = Memory::recall(saved, labels);
-        // A store without blocks may have been annexed long ago, so only the whole job can judge that.
-        let (stored, size) = (memory.epoch.as_ref().map(|epoch| epoch.size), settings.job_config.size);
-        let other_size = stored.filter(|&it| has_blocks && it != size);
-        out.extend(other_size.map(|stored| Output::Stopped(Stop::OtherSize { stored, size })));
         let origin = members.as_ref().map(|it| it.origin(&memory, &location)).unwrap_or_default();
         let mut directory = Directory::new(member_info, job, seeds);
         directory.recalled.extend(members.iter().flat_map(|it| it.recall(started)));
         directory
             .recalled
             .retain(|held| held.at(Time::ZERO).member_info.job_config.size == settings.job_config.size);
-        directory.vetting = Vetting::of(other_labels.iter().chain([&memory]), &origin);
+        directory.vetting = Vetting::of(&memory, &other_labels, &origin);
         directory.lineage = memory.epoch.iter().flat_map(Epoch::lineage).collect();
         Control {
             settings: *settings,

@@ -37,7 +37,8 @@ impl Control {
                     coordinator.is_detached_rank(mail)
                 }
         });
-        self.directory.answer(mail.now, |rank| {
+        self.directory.give_way_to_epoch(self.memory.promised);
+        self.directory.answer(mail.now, |rank, is_mixed| {
             let (missed, epoch) = (coordinator.missed(mail), &coordinator.epoch_config.epoch);
             let lacks_voters =
                 2 * missed.iter().filter(|&&it| epoch.has_voter(it)).count() >= epoch.voters.len();
@@ -45,7 +46,8 @@ impl Control {
                 true => coordinator.leader().is_some() && !lacks_voters,
                 false => missed.is_empty() && !coordinator.sealed,
             };
-            if has_log && !is_leaving {
+            // With no process to protect, the roll call dismisses all ranks of another timeline together.
+            if has_log && !is_leaving && !(is_mixed && missed.contains(&rank)) {
                 Some(Standing::Running)
             } else if rank != mail.me {
                 missed.contains(&rank).then_some(Standing::Free)

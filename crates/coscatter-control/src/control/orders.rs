@@ -126,7 +126,8 @@ impl Attempt {
 
     /// Why the job must stop, if it may be the one whose stores lie beside its ranks' own.
     fn other_run(&self, all: &RecoveryState) -> Option<Stop> {
-        let (stores, member_infos) = (self.inventory.unexplained(all), self.roster.member_infos());
+        let member_infos = self.roster.member_infos();
+        let stores = self.inventory.unexplained(all, member_infos.len());
         let host = |rank: coscatter_base::Rank| member_infos.get(rank.index()).map(|it| &it.host.name);
         let rank = stores.iter().map(|it| it.finder).min()?;
         let mut folders =

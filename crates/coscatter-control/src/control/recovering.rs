@@ -403,7 +403,7 @@ impl Control {
         epoch_config.epoch.joint.clear();
         self.leave_joint_quorum(mail);
         tracing::info!(epoch = epoch_config.epoch.number, decided = %epoch_config.commit_state.decided(), "an epoch begins");
-        self.directory.begin(&epoch_config.epoch);
+        self.directory.begin(&epoch_config.epoch, self.origin.timeline);
         let coordinator =
             self.coordinator.insert(Coordinator::new(mail, &self.settings, roster.clone(), &epoch_config));
         // Ranks may have restarted again since it was promised.

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Candidate {
     pub store: u64,
+    /// Without a state that can be read, only its blocks tell what it is.
+    pub has_state: bool,
     /// The rank whose folder it is in, and the one that has found it.
     pub folder: Rank,
     pub finder: Rank,
@@ -109,14 +111,17 @@ impl Inventory {
             || (last.size == size && kin().any(|it| it.promised >= last.first_quorum_number));
         let is_recent =
             |it: &Candidate| it.promised.saturating_add(MAX_ANCESTORS as u64) > last.first_quorum_number;
-        kin().filter(|it| is_wanted && is_recent(it)).collect()
+        kin().filter(|it| is_wanted && (is_recent(it) || !it.has_state)).collect()
     }
 
     /// The stores that have commits of another run than `all` goes on from, unless every rank has its own store of that.
     /// Nothing else tells which of the two is the job.
-    pub fn unexplained(&self, all: &RecoveryState) -> Vec<Candidate> {
+    pub fn unexplained(&self, all: &RecoveryState, size: usize) -> Vec<Candidate> {
         let (history, is_unclear) = (all.last_epoch().map(|it| it.history), !all.have_all_stored_it());
-        let is_other = |it: &Candidate| it.has_commit && it.epoch.map(|its| its.history) != history;
+        let is_other = |it: &Candidate| match it.has_state {
+            true => it.has_commit && it.epoch.map(|its| its.history) != history,
+            false => history.is_none() && it.folder.index() < size,
+        };
         self.candidates.values().copied().filter(|it| is_unclear && is_other(it)).collect()
     }
 

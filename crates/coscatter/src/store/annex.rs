@@ -8,9 +8,15 @@ use super::{Applicant, Found, OVERTAKEN, Store, entries, lock, names, path};
 use bytes::Bytes;
 use coscatter_base::{AnnexedStore, Rank};
 use rustix::fs::OFlags;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
+
+/// Its folder, its lock and its state, and one more lock once the state has moved to a numbered file.
+const DESCRIPTORS_A_STORE: u64 = 4;
+/// For the files of the store that is being read or copied.
+const SPARE_DESCRIPTORS: u64 = 8;
 
 /// Waits until no process has the store at `path`, but not beyond `patience`.
 pub(crate) fn await_release(path: &Path, patience: Duration) {
@@ -21,9 +27,26 @@ pub(crate) fn await_release(path: &Path, patience: Duration) {
 }
 
 impl Store {
-    pub(super) fn annex(&mut self, ranks: &[Rank]) -> Vec<AnnexedStore> {
+    pub(super) fn annex(&mut self, ranks: &[Rank]) -> Result<Vec<AnnexedStore>, String> {
         self.annexed.drain(..).for_each(|(_, mut store)| store.stop());
-        ranks.iter().filter_map(|&rank| self.annex_one(rank)).collect()
+        self.reserve_descriptors(ranks.len() as u64)?;
+        Ok(ranks.iter().filter_map(|&rank| self.annex_one(rank)).collect())
+    }
+
+    /// Makes sure that so many stores can be held open. Any that could not would pass for missing.
+    fn reserve_descriptors(&self, stores: u64) -> Result<(), String> {
+        let (more, limit) = (DESCRIPTORS_A_STORE * stores + SPARE_DESCRIPTORS, getrlimit(Resource::Nofile));
+        let has_room =
+            || (0..more).map(|_| self.folder.directory().try_clone()).collect::<io::Result<Vec<_>>>().is_ok();
+        let Some(soft) = limit.current.filter(|_| stores > 0 && !has_room()) else { return Ok(()) };
+        let raised = (soft + more).min(limit.maximum.unwrap_or(u64::MAX));
+        if setrlimit(Resource::Nofile, Rlimit { current: Some(raised), ..limit }).is_ok() && has_room() {
+            return Ok(());
+        }
+        Err(format!(
+            "it must take over {stores} other ranks' stores, but may open only {raised} files; raise the limit (ulimit -n) to {}",
+            soft + more
+        ))
     }
 
     fn annex_one(&mut self, rank: Rank) -> Option<AnnexedStore> {
@@ -37,7 +60,7 @@ impl Store {
         let opened = Store::open(Place::Given(path), applicant);
         let (store, Found { id, location, saved, blocks, .. }) =
             opened.inspect_err(|error| tracing::warn!("the job does without a store: {error}")).ok()?;
-        let annexed = AnnexedStore { rank, id, location, saved: saved?, blocks };
+        let annexed = AnnexedStore { rank, id, location, saved, blocks };
         self.annexed.push((rank, store));
         Some(annexed)
     }

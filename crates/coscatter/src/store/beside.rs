@@ -53,9 +53,11 @@ pub(super) fn find((folder, applicant): (&Folder, &Applicant), (part, parts): (u
     let Some((me, others)) = folders_beside(folder) else { return Vec::new() };
     let is_mine =
         |(rank, _): &&(u32, PathBuf)| *rank != me && (others.len() <= MOST_UNSHARED || rank % parts == part);
-    let found =
-        others.iter().filter(is_mine).filter_map(|other| look_at((folder, applicant), other, true, false));
-    found.filter(|store| store.saved.is_some()).collect()
+    others
+        .iter()
+        .filter(is_mine)
+        .filter_map(|other| look_at((folder, applicant), other, true, false))
+        .collect()
 }
 
 fn look_at(

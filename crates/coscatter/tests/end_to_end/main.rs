@@ -28,6 +28,7 @@ mod located;
 mod missing_blocks;
 mod on_demand;
 mod ordinary_users;
+mod other_sizes;
 mod output;
 mod outsiders;
 mod own_writes;

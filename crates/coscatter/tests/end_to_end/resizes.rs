@@ -346,3 +346,27 @@ fn a_job_that_has_shrunk_finds_its_stores_among_many_old_folders_when_its_machin
     }
     machines.run("ba", false, |world| step(world, 1));
 }
+
+#[test]
+fn a_resize_takes_the_blocks_of_a_store_that_has_lost_its_state() {
+    let machines = machines_after("aabbccdd");
+    machines.lose("d");
+    fs::remove_file(machines.0.path().join("c/rank-5/state")).unwrap();
+    machines.run("bbccaa", true, |world| step(world, 1));
+}
+
+#[test]
+fn a_machine_whose_stores_are_from_before_a_resize_catches_up() {
+    let machines = machines_after("xxbbccdd");
+    machines.run("ddbbcc", true, |world| step(world, 1));
+    machines.lose("d");
+    machines.run("xxbbcc", false, |world| step(world, 2));
+}
+
+#[test]
+fn a_rank_that_has_lost_its_state_catches_up_though_its_blocks_are_from_before_a_resize() {
+    let machines = machines_after("abcd");
+    machines.run("abc", true, |_| {});
+    fs::remove_file(machines.0.path().join("b/rank-1/state")).unwrap();
+    machines.run("abc", false, |world| step(world, 1));
+}

@@ -21,7 +21,7 @@ impl Directory {
             away: vec![],
             store,
             roster: None,
-            given: self.vetting.given(),
+            provenance: self.vetting.provenance(),
         }
     }
 
@@ -144,7 +144,7 @@ impl Directory {
                 away,
                 store: self.store,
                 roster,
-                given: self.vetting.given(),
+                provenance: self.vetting.provenance(),
             },
         };
         self.owes_hello = false;

@@ -9,9 +9,10 @@ mod worlds;
 use super::fencing::{Change, Claim, Contender, Held, MemberSlot, Stamp, Verdict};
 use super::members::remembered_by;
 use super::store_kind::StoreKind;
-use crate::history::state::{CommitId, Epoch};
+use crate::history::state::{CommitId, Epoch, Timeline};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
+use foreign::Provenance;
 pub(crate) use foreign::{Standing, Vetting};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,11 +40,11 @@ enum Announcement {
         store: StoreKind,
         /// In place of all the claims that it knows: a digest of its last roster.
         roster: Option<u64>,
-        given: Vec<CommitId>,
+        provenance: Option<Provenance>,
     },
-    /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
+    /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch and timeline.
     /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
-    Taken(Claim, Stamp, Option<Box<Epoch>>, bool),
+    Taken(Claim, Stamp, Option<(Box<Epoch>, Timeline)>, bool),
     Waiting(Vec<Rank>),
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
@@ -53,8 +54,8 @@ enum Announcement {
     OtherJob(u64, bool),
     /// This process has another roster, or none, and wants all the claims that the receiver knows.
     Lacking(Box<MemberInfo>),
-    /// To the process of this name, whose store may be of another history than this epoch.
-    Apart(Incarnation, Box<Epoch>, Standing),
+    /// To the process of this name, whose store may be of another history than the epoch that this rank serves.
+    Apart(Incarnation, Rank, (Box<Epoch>, Timeline), Standing),
     /// The sender means another world. It gives its address if it has not joined either, or may give way. A running world
     /// answers that, as the sender may be its only seed.
     OtherWorld(Option<Box<MemberInfo>>),
@@ -244,7 +245,7 @@ impl Directory {
         if claim.name() > holder.name() {
             self.post(
                 &holder.member_info,
-                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.epoch.clone(), true),
+                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.served(), true),
             );
         }
         false
@@ -271,9 +272,9 @@ impl Directory {
         seats.filter_map(|seat| seat.member(now)).map(Claim::into_saved).chain(recalled).collect()
     }
 
-    pub fn begin(&mut self, epoch: &Epoch) {
+    pub fn begin(&mut self, epoch: &Epoch, timeline: Option<Timeline>) {
         self.own.begin(epoch);
-        (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
+        (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::of_member(epoch, timeline));
         self.store.begin();
         self.contacts.clear();
     }
@@ -308,7 +309,7 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
-        self.post(&member_info, &Announcement::Taken(*rival, stamp, self.epoch.clone(), is_seated));
+        self.post(&member_info, &Announcement::Taken(*rival, stamp, self.served(), is_seated));
         true
     }
 
@@ -376,11 +377,11 @@ impl Directory {
         let joined = away.is_some();
         let Some(post) = self.open(now, bytes) else { return };
         match post {
-            Announcement::Hello { claim, others, impatient, away: theirs, store, roster, given }
+            Announcement::Hello { claim, others, impatient, away: theirs, store, roster, provenance }
                 if claim.member_info != *self.member_info() =>
             {
                 let (member_info, rank) = (claim.member_info.clone(), claim.member_info.rank);
-                self.hello(now, claim, others, (store, &given), joined);
+                self.hello(now, claim, others, (store, &provenance.unwrap_or_default()), joined);
                 self.compare_rosters(now, &member_info, roster);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.member_info().rank;
@@ -404,8 +405,8 @@ impl Directory {
                 }
             }
             Announcement::Taken(rival, stamp, epoch, is_seated) if self.is_rival(&rival) => {
-                epoch.iter().for_each(|epoch| _ = self.compare_store(epoch));
-                self.rivals_epoch = epoch.or(self.rivals_epoch.take());
+                epoch.iter().for_each(|(epoch, timeline)| _ = self.compare_store(epoch, *timeline));
+                self.rivals_epoch = epoch.map(|(epoch, _)| epoch).or(self.rivals_epoch.take());
                 self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
             Announcement::Lacking(member_info) => self.post_all_claims(now, &member_info),
@@ -422,8 +423,10 @@ impl Directory {
                 let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.member_info().rank, its, jobs }, now));
             }
-            Announcement::Apart(name, epoch, standing) if name == self.member_info().incarnation => {
-                self.hear_standing(now, &epoch, standing)
+            Announcement::Apart(name, speaker, (epoch, timeline), standing)
+                if name == self.member_info().incarnation =>
+            {
+                self.hear_standing(now, speaker, (&epoch, timeline), standing)
             }
             Announcement::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
@@ -449,7 +452,7 @@ impl Directory {
         now: Time,
         claim: Claim,
         others: Vec<Claim>,
-        (store, given): (StoreKind, &[CommitId]),
+        (store, provenance): (StoreKind, &Provenance),
         joined: bool,
     ) {
         let member_info = claim.member_info.clone();
@@ -457,6 +460,9 @@ impl Directory {
         if let Some([its, jobs]) =
             member_info.job_config.difference(&self.member_info().job_config).or(store.difference(self.store))
         {
+            if self.compare_epochs(now, &claim, provenance) {
+                return;
+            }
             let stop = Stop::Disagreement { rank: member_info.rank, its, jobs };
             if !joined && self.waits_out(&stop) {
                 return;
@@ -473,7 +479,7 @@ impl Directory {
             return;
         }
         self.store.follow(store);
-        self.note_store(&member_info, given);
+        self.note_store(&claim, provenance);
         let me = self.member_info().rank;
         // What a refused process knows is out of date, and could make every rank take a new name.
         // If it wins its seat, it will say it again.
@@ -484,7 +490,7 @@ impl Directory {
             self.meet(now, &claim, Time::ZERO);
             return self.post(
                 &member_info,
-                &Announcement::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone(), true),
+                &Announcement::Taken(self.own.claim(now), claim.stamp(), self.served(), true),
             );
         }
         for claim in &others {

@@ -114,6 +114,10 @@ impl Claim {
             >= Some(if rival.provenance.is_witnessed() { Ground::Proof } else { Ground::Silence })
     }
 
+    pub fn has_joined(&self) -> bool {
+        self.joined.is_some()
+    }
+
     /// Whether it has joined an epoch that is none of these.
     pub fn has_joined_outside(&self, lineage: &[EpochId]) -> bool {
         self.joined.is_some_and(|(.., id)| !lineage.contains(&id))

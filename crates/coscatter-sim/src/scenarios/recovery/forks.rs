@@ -435,3 +435,23 @@ fn a_process_of_another_name_takes_no_rank_of_a_running_job() {
         trial.commit_among(&trial.newest());
     }
 }
+
+/// These are also the disks of a job whose other host is on a snapshot that was started as often.
+#[test]
+#[should_panic(expected = "one host's old disk has stopped the job: Some(Disputed")]
+fn known_issue_a_disk_that_has_missed_over_64_epochs_does_not_catch_up_in_a_job_of_two_hosts() {
+    let mut trial = job(&[0, 1], 0);
+    trial.pass(ms(100));
+    let old = trial.power_off();
+    let mut images = old.clone();
+    for _ in 0..70 {
+        let pids = trial.start_all_on(&images);
+        trial.commit_among(&pids);
+        images = trial.power_off();
+    }
+    trial.job.lose_disk(Rank(1), true);
+    let pids = trial.start_all_on(&[images[0].clone(), old[1].clone()]);
+    trial.pass(ms(5000));
+    let stop = trial.stop_of(pids[0]);
+    assert!(stop.is_none(), "one host's old disk has stopped the job: {stop:?}");
+}

@@ -112,3 +112,34 @@ fn a_store_that_has_only_promised_for_another_start_can_join_a_restored_job() {
     let pids = trial.start_all_on(&[&restored[..2], &[promised]].concat());
     trial.commit_among(&pids);
 }
+
+/// Rank 2 has been replaced, and cannot store its copies yet. Then a spare's rank 1 comes late, beside the live one.
+fn start_beside_the_last_holder() -> (Trial, Pid) {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0);
+    trial.job.kill(2);
+    let partner = trial.start_afresh(2, 5);
+    trial.job.processes[partner].disk.health = Health::Full;
+    trial.job.judge.bad_disks.insert(Rank(2));
+    trial.pass(ms(3000));
+    let late = trial.start_afresh(1, 6);
+    trial.pass(ms(10_000));
+    trial.job.processes[partner].disk.health = Health::Sound;
+    (trial, late)
+}
+
+#[test]
+fn a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing() {
+    let (mut trial, late) = start_beside_the_last_holder();
+    missing(trial.stop_of(late), &[1]);
+    trial.job.kill(1);
+    trial.start_on(1, &trial.job.processes[1].disk.image.clone());
+    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    let copies = &trial.job.processes[trial.job.newest(Rank(2))].disk.image.sealed;
+    assert!(copies.keys().any(|id| id.owner == Rank(1)));
+}
+
+#[test]
+#[should_panic(expected = "the holder has been ousted")]
+fn known_issue_a_start_that_stops_for_missing_stores_has_already_ousted_the_process_that_has_them() {
+    assert!(start_beside_the_last_holder().0.stop_of(1).is_none(), "the holder has been ousted");
+}

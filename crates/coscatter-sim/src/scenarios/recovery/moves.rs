@@ -205,3 +205,11 @@ fn voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hung_
     }
     assert!(WAYS.iter().all(|way| stops.contains(way)));
 }
+
+/// These are also the disks of a job whose other host is on a snapshot that was started alone.
+#[test]
+#[should_panic(expected = "one host's old disks have stopped the job")]
+fn known_issue_old_disks_with_an_overruled_commit_do_not_catch_up_in_a_job_of_two_hosts() {
+    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Stayed, 0);
+    assert!(trial.stop_of(trial.job.newest(Rank(0))).is_none(), "one host's old disks have stopped the job");
+}

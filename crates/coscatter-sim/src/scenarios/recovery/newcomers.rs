@@ -169,3 +169,68 @@ fn a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_in_time() {
     });
     assert!(!is_late, "it is named late");
 }
+
+#[test]
+fn a_newcomer_on_a_restored_backup_leaves_the_live_process_of_its_rank_alone() {
+    for (rank, has_restarted) in (0..4).flat_map(|rank| [(rank, false), (rank, true)]) {
+        let mut trial = job(&[0, 1, 2, 3], 2);
+        trial.pass(ms(100));
+        let restored = backups::images(&trial)[rank].copied().restored(1);
+        if has_restarted {
+            let stores = trial.power_off();
+            trial.start_all_on(&stores);
+        }
+        let alive = trial.newest();
+        trial.pass(ms(3000));
+        trial.job.start(Rank(rank as u32), 4, Disk::of(restored));
+        trial.pass(ms(5000));
+        let stop = trial.stop_of(trial.newest()[rank]);
+        assert!(matches!(stop, Some(Stop::Mixed { .. })), "{stop:?}");
+        assert!(alive.iter().all(|&pid| trial.stop_of(pid).is_none()), "a live rank has been ousted");
+    }
+}
+
+/// Only rank 1 has given the commit of the backup's test. If it stopped alone, rank 0 would wait for it.
+#[test]
+fn all_ranks_of_a_host_on_a_tested_backup_stop_though_they_start_far_apart() {
+    let mut trial = job(&[0, 0, 1, 1, 2, 2], 1);
+    trial.pass(ms(100));
+    let backup = backups::images(&trial);
+    let tested = backups::run_in(job(&trial.job.scenario.places, 0), &backup, 1, backups::Way::Restore);
+    (0..2).for_each(|pid| trial.job.kill(pid));
+    let pids = [(1, tested[1].clone()), (0, backup[0].copied().restored(1))].map(|(rank, image)| {
+        trial.pass(ms(5000));
+        trial.start_on(rank, &image)
+    });
+    trial.pass(ms(5000));
+    assert!(pids.iter().all(|&pid| matches!(trial.stop_of(pid), Some(Stop::Mixed { .. }))));
+}
+
+/// The older one's post lies with a seed that sleeps, and its answer to the roll call with a rank 0 that does.
+#[test]
+#[should_panic(expected = "the newer process has stopped")]
+fn known_issue_a_newer_process_stops_for_a_dead_one_of_which_all_news_was_late() {
+    for moment in 0..100 {
+        let mut trial = job(&[0, 1, 2, 3], 3);
+        trial.job.kill(1);
+        let older = trial.start_afresh(1, 1);
+        trial.pass(ms(5));
+        trial.job.set_paused(3, true);
+        trial.pass(ms(50));
+        trial.sever(&[1], &[3]);
+        trial.pass(ms(1500));
+        let newer = trial.start_afresh(1, 4);
+        trial.job.set_paused(newer, true);
+        trial.pass(ms(3000));
+        trial.job.set_paused(3, false);
+        trial.pass_time(us(100) * moment).unwrap();
+        trial.job.set_paused(0, true);
+        trial.pass(ms(4000));
+        trial.job.set_paused(0, false);
+        _ = trial.until("its epoch", |job| job.processes[older].roster.is_some());
+        trial.job.kill(older);
+        trial.job.set_paused(newer, false);
+        trial.pass(ms(10_000));
+        assert!(trial.stop_of(newer).is_none(), "the newer process has stopped");
+    }
+}

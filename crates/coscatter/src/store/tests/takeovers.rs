@@ -186,6 +186,24 @@ fn a_process_that_hangs_between_the_sync_of_a_save_and_its_answer_is_not_told_th
     assert_eq!(save_interrupted(old, 0, false, take_over), Some(false));
 }
 
+/// Such a process looks only whether its file has been deleted. An upgrade must begin by ending it.
+#[test]
+#[should_panic(expected = "a save that has counted is lost")]
+fn known_issue_a_process_of_format_4_can_save_unnoticed_during_a_takeover() {
+    at_each_step(|nth, is_killed| {
+        let (folder, has_counted) = (network(), Rc::new(Cell::new(false)));
+        drop(hung(folder.path(), 0));
+        let old = File::options().write(true).open(folder.path().join(names::STATE)).unwrap();
+        let (slot, counted) =
+            (Slot { id: 7, saves: 99, state: b"woken".as_slice().into() }.encode(), has_counted.clone());
+        let wake =
+            move || counted.set(old.write_all_at(&slot, 0).is_ok() && old.metadata().unwrap().nlink() > 0);
+        save_interrupted(start(folder.path()), nth, is_killed, wake)?;
+        assert!(!has_counted.get() || saved(folder.path()) == "woken", "a save that has counted is lost");
+        Some(())
+    });
+}
+
 #[test]
 fn of_two_starts_at_once_one_takes_the_store() {
     let folder = network();
