@@ -11,6 +11,8 @@
 A third way turned up by reading, and the model confirms it (`UnseenSuccessor`). A log hands over to an epoch that only some of its ranks have stored. Most old voters adopt the old log, while most new ones go on. So a store now saves the voters of each epoch that it promises for a handover, and a start needs their quorum too.
 That list follows the saved state only while a handover is open, so all earlier stores read as they are.
 
+The rule broke one thing, which seed 51 of `--fault-mix moves --checkpoints` showed. A host that returned to a job of two hosts took back half of the voters at once, and then needed an operator. It now takes under half at a time.
+
 **Tests.** `scenarios/recovery/halves.rs`, and the model's `resized` cases. The simulator's umpire and the chaos client declare losses when asked, and fail a run in which the lost disks gave no cause to ask.
 
 **Cost.** An operator is needed without most voters, or without the first of two hosts. A recovery under seal that changes a voter's store saves once more. Rounds are not affected.

@@ -134,7 +134,11 @@ impl Vacancies {
                 if !offer.taken.is_empty() || ranks.clone().any(|it| moving.contains(&it)) {
                     return Err(Verdict::Polling);
                 }
-                (Cause::Return, alone(ranks.collect()))
+                // And under half of the voters, so that the log can hand over without them.
+                let epoch = &coordinator.epoch_config.epoch;
+                let (mut voters, others): (Vec<_>, Vec<_>) = ranks.partition(|&it| epoch.has_voter(it));
+                voters.truncate(((epoch.voters.len() - 1) / 2).max(1));
+                (Cause::Return, alone([voters, others].concat()))
             }
             Purpose::Watch | Purpose::Drain { .. } => (Cause::Loss, Vec::new()),
         };
