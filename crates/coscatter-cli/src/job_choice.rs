@@ -69,6 +69,15 @@ fn ranks_of_one_job(key: &Key, seeds: &[SocketAddr]) -> Result<Vec<SocketAddr>> 
 /// The user's jobs on this machine that are in or under the process `pid`, or else the only one.
 fn choose(pid: Option<u32>) -> Result<Vec<Job>> {
     let mut jobs = observe::jobs_here();
+    if let Some(group) =
+        observe::groups_of_hidden_ranks().first().filter(|_| pid.is_none() || jobs.is_empty())
+    {
+        let others = String::from_iter(jobs.iter().map(describe));
+        let choice = if jobs.is_empty() { "" } else { ", or choose another job:" };
+        bail!(
+            "you have a job under the group {group}; ask under that group (see `sg`), or with --key-file{choice}{others}"
+        );
+    }
     if jobs.is_empty() {
         bail!(
             "you have no rank running on this machine; ask on one that has, \

@@ -12,7 +12,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirEntry, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -93,6 +93,19 @@ pub fn jobs_here() -> Vec<Job> {
     let mut jobs: Vec<Job> = wearers.into_iter().map(job).collect();
     jobs.sort_by_key(|job| job.pids[0]);
     jobs
+}
+
+/// The groups under which this user has ranks that [`jobs_here`] can't find: the kernel hides their descriptors from other groups.
+pub fn groups_of_hidden_ranks() -> BTreeSet<u32> {
+    let is_engine = |task: DirEntry| fs::read(task.path().join("comm")).is_ok_and(|it| it == b"coscatter\n");
+    let is_hidden_rank = |process: &DirEntry| {
+        let first = entries(&process.path().join("fd")).next().map(|it| fs::read_link(it.path()));
+        first.is_some_and(|it| it.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied))
+            && entries(&process.path().join("task")).skip(1).any(is_engine)
+    };
+    let hidden = entries(Path::new("/proc")).filter(|it| own_pid(it).is_some()).filter(is_hidden_rank);
+    let groups = hidden.filter_map(|it| Some(it.metadata().ok()?.gid()));
+    groups.filter(|&it| it != rustix::process::getegid().as_raw()).collect()
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {

@@ -24,7 +24,7 @@ pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use courier::Courier;
 pub use line::{Committed, Line, Place};
-pub use locator::{Job, jobs_here};
+pub use locator::{Job, groups_of_hidden_ranks, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
 pub use logbook::{Logbook, Note};
 pub(crate) use observer::Observer;
