@@ -34,7 +34,8 @@ class Machines:
         seed = f"{socket.inet_ntoa((0x7F40_0000 | os.getpid()).to_bytes(4, 'big'))}:{next(PORTS)}"
         settings = dict(BUDGET="64MiB", KEY_FILE="key", SEEDS=seed)
         self.environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
-        self.wrapper = []
+        # Words before each rank's program, and before each command.
+        self.wrapper, self.enter = [], []
         run("coscatter", "key", folder / "key")
         self.touch("events")
         (folder / "input").write_text("parameters")
@@ -57,7 +58,7 @@ class Machines:
         with open(self.folder / f"{name}.log", "w") as log, open(self.folder / "input") as given:
             pipes = dict(stdin=given, stdout=log, stderr=log, cwd=self.folder)
             self.commands[name] = subprocess.Popen(
-                command, env=self.environment | {"COSCATTER_HOST": name}, **pipes
+                [*self.enter, *command], env=self.environment | {"COSCATTER_HOST": name}, **pipes
             )
 
     def launch(self, name, *options, ranks=2):

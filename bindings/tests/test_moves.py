@@ -1,6 +1,7 @@
 """A drain, a takeover or an absorption ends, loses no block, and leaves every rank with one launcher."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -8,7 +9,7 @@ import time
 
 import pytest
 from machines import Machines
-from tools import leave_out
+from tools import leave_out, need, run
 
 # A lease lasts for the timeout and 5 s.
 TIMEOUT, LEASE_SECONDS = {"COSCATTER_TIMEOUT": "5s"}, 10
@@ -271,4 +272,87 @@ def test_a_rank_says_that_a_drain_holds_up_its_round(job):
     job.drain("m2")
     job.hear("m0", "held for a drain")
     hold.unlink()
+    job.finish()
+
+
+def test_a_drained_host_takes_its_ranks_back_if_the_spare_is_lost_before_it_has_their_blocks(job):
+    job.environment["ITEMS"] = "2000000"
+    job.start([2] * 3)
+    # The spare has room for a rank's state, but not for its part of the checkpoint.
+    job.wrapper = ["prlimit", f"--fsize={8 << 20}"]
+    job.spare("s0")
+    drain = job.drain("m1")
+    job.hear(drain, "two other disks")
+    job.kill("s0")
+    assert job.goes_on().count("m1") == 2 and job.commands[drain].poll() is None
+    job.finish()
+
+
+def test_an_absorber_with_half_of_the_voters_starts_its_share_again_after_a_reboot(job):
+    job.start([2] * 3, "--absorb")
+    job.kill("m2")
+    hosts = job.goes_on()
+    job.kill("m1")
+    job.boot(1)
+    assert job.goes_on() == hosts
+    job.finish()
+
+
+@pytest.mark.parametrize("options", [[], ["--absorb"]], ids=["spare", "absorbers"])
+def test_the_printed_commands_resume_a_job_that_has_lost_a_host(job, options):
+    job.start([2] * 3, *options, store=None)
+    if not options:
+        job.spare("s0")
+    job.kill("m2")
+    hosts = job.goes_on()
+    for name in set(hosts):
+        job.commands[name].terminate()
+    for name in set(hosts):
+        job.code(name)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    for name in set(hosts):
+        job.spawn(name, "sh", "-c", job.said(name).splitlines()[-1])
+    assert job.goes_on() == hosts and job.events("step")[seen]["round"] > last
+    job.finish()
+
+
+def test_launchers_end_a_job_that_has_lacked_a_rank_for_longer_than_they_were_told_to_wait(job):
+    job.start([1] * 3, "--max-absence=3s")
+    job.kill("m2")
+    for name in ["m0", "m1"]:
+        assert job.code(name) == 1 and "longer than --max-absence" in job.said(name)
+
+
+@pytest.mark.parametrize("restarted", ["ranks", "launchers"])
+def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, restarted):
+    need("ip", "nsenter")
+    if subprocess.run(["unshare", "--net", "true"], check=False).returncode:
+        leave_out("needs network namespaces")
+    addresses = {name: f"198.18.0.{at + 1}" for at, name in enumerate(["m0", "m1", "m2", "s0"])}
+    add = "".join(f"ip address add {it}/32 dev lo; " for it in addresses.values())
+    job.spawn("net", "unshare", "--net", "sh", "-ec", f"ip link set lo up; {add} echo ready; exec sleep 1h")
+    job.hear("net", "ready")
+    job.enter, job.sizes, job.store = ["nsenter", "-n", f"-t{job.commands['net'].pid}"], [2] * 3, "{}"
+    job.environment["COSCATTER_SEEDS"] = f"{addresses['m0']}:7000"
+
+    def launch(*names):
+        for name in names:
+            place = "--spare" if name == "s0" else f"--first-rank={2 * int(name[1])}"
+            job.launch(name, place, "--max-restarts=1", f"--interface={addresses[name]}")
+
+    launch(*addresses)
+    job.hear("s0", "has met the job")
+    job.goes_on()
+    job.kill("m0")
+    run(*job.enter, "ip", "address", "del", f"{addresses['m0']}/32", "dev", "lo")
+    hosts = job.goes_on()
+    if restarted == "ranks":
+        pids = [job.events("start", rank=rank)[-1]["pid"] for rank in range(6)]
+        for number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], pids):
+            os.kill(pid, number)
+    else:
+        job.wait(lambda: len(list(job.folder.glob("*/launcher-*"))) == 3, "the launchers have noted the move")
+        job.kill(*set(hosts))
+        launch(*set(hosts))
+    assert job.goes_on() == hosts
     job.finish()

@@ -17,7 +17,9 @@ pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
 pub use membership::members::{has_only_promised, last_location, may_be_needed, upgraded_state};
 pub use membership::restore::{RestoreError, restored_state};
-pub use vacancies::{Cause, Draining, Duty, Leaseholder, Move, Offer, Process, Purpose, Reply, Verdict};
+pub use vacancies::{
+    Cause, Draining, Duty, Leaseholder, Move, Offer, Process, Purpose, Reply, Verdict, reserve_seeds,
+};
 
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

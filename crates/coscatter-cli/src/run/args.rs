@@ -75,6 +75,12 @@ pub struct Args {
     // Off, since a fresh job with the same key and seeds looks the same, and would be summed with the running one. Turn
     // it on for one start of a replacement. See journal/bug-next-launch-joins-the-last.md.
     pub replace: bool,
+    /// End this machine's ranks, and exit with 1, once the job has lacked some rank for this long [default: wait for ever]
+    #[arg(long, value_parser = humantime::parse_duration, requires = "place")]
+    #[arg(value_name = "TIME", help_heading = FAULTS)]
+    // Off, since a machine may come back after any time. Set it where none can, as in an allocation, whose nodes it then
+    // frees. See journal/bug-batch-job-outlives-its-spares.md.
+    pub max_absence: Option<Duration>,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
     pub restart_on: RestartOn,

@@ -9,6 +9,7 @@
 //! ```
 
 mod args;
+mod bookmark;
 mod input;
 mod launcher;
 mod nesting;

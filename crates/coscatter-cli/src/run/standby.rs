@@ -3,6 +3,7 @@
 //! The job gives it numbers of ranks and addresses. What it runs is only ever its own command line.
 
 use super::args::Args;
+use super::bookmark::Bookmark;
 use super::output::Output;
 use anyhow::{Result, bail, ensure};
 use coscatter::observe::{
@@ -10,11 +11,12 @@ use coscatter::observe::{
 };
 use coscatter::{Config, Rank};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// How often it looks for replies.
-pub const TURN: Duration = Duration::from_millis(10);
+/// How often it looks for replies, or else only for its ranks' notes.
+const TURN: Duration = Duration::from_millis(10);
+const IDLE_TURN: Duration = Duration::from_millis(100);
 /// How long the voters must be gone before the job counts as ended. They may only be restarting.
 const LAST_CALL: Duration = Duration::from_secs(5);
 /// How long a launcher holds back its own ranks for a seed that is silent, and in a running job for a word of its leader.
@@ -47,7 +49,10 @@ pub struct Standby<'a> {
     courier: Courier,
     leases: Leaseholder,
     role: Role,
-    absorbs: bool,
+    args: &'a Args,
+    own: Vec<Rank>,
+    store: PathBuf,
+    bookmark: Bookmark,
     config: Config,
     machine: String,
     output: &'a Output,
@@ -59,6 +64,9 @@ pub struct Standby<'a> {
     /// These are counted in turns, so that a launcher which was paused asks again before it gives up.
     silence: Duration,
     leaders_silence: Duration,
+    /// Since the job was last heard to have all its ranks, if it has been heard to lack one.
+    absence: Option<Duration>,
+    has_closed: bool,
     waited_at: Instant,
     rest: Duration,
     rests_until: Instant,
@@ -70,7 +78,7 @@ pub struct Standby<'a> {
 impl<'a> Standby<'a> {
     /// `own` has the ranks of the command line, each with the name of its host.
     pub fn new(
-        args: &Args,
+        args: &'a Args,
         output: &'a Output,
         machine: String,
         own: Vec<(Rank, String)>,
@@ -82,11 +90,30 @@ impl<'a> Standby<'a> {
             courier.follow_next_job();
         }
         let began = Instant::now();
+        let mut leases =
+            Leaseholder::new(Offer::new(courier.name(), args.ranks, Purpose::Watch), machine.clone());
+        let store = PathBuf::from(std::env::var_os("COSCATTER_STORE").unwrap_or_default());
+        let bookmark = Bookmark::read(&store, &machine, &config.seeds).unwrap_or_else(|error| {
+            output.note(format_args!("cannot read which ranks this machine had taken over: {error}"));
+            Bookmark { seeds: config.seeds.clone(), ..Bookmark::default() }
+        });
+        courier.add_seeds(&bookmark.reserve_seeds);
+        let ranks = Vec::from_iter(own.iter().map(|it| it.0));
+        bookmark
+            .taken
+            .values()
+            .filter(|it| !ranks.contains(&it.rank()))
+            .for_each(|it| leases.inherit(it.clone()));
         Ok(Standby {
-            leases: Leaseholder::new(Offer::new(courier.name(), args.ranks, Purpose::Watch), machine.clone()),
+            leases,
             courier,
             role: if args.spare { Role::Spare } else { Role::Own(own) },
-            absorbs: args.absorb,
+            args,
+            own: ranks,
+            store,
+            bookmark,
+            absence: None,
+            has_closed: false,
             config,
             machine,
             output,
@@ -103,28 +130,65 @@ impl<'a> Standby<'a> {
         })
     }
 
-    pub fn voters(&self) -> &[SocketAddr] {
-        self.courier.voters()
+    /// Whom a rank that starts now is to greet beside the seeds.
+    pub fn contacts(&self) -> impl Iterator<Item = Note> {
+        let voters = Some(self.courier.voters().to_vec()).filter(|it| !it.is_empty()).map(Note::Voters);
+        voters.into_iter().chain(
+            Some(self.bookmark.reserve_seeds.clone()).filter(|it| !it.is_empty()).map(Note::ReserveSeeds),
+        )
+    }
+
+    /// Whether the job has lacked a rank for longer than `--max-absence`.
+    pub fn is_out_of_patience(&self) -> bool {
+        self.absence.zip(self.args.max_absence).is_some_and(|(absence, limit)| absence > limit)
     }
 
     /// Whether the launcher must stay even if none of its ranks runs.
     pub fn is_waiting(&self) -> bool {
-        matches!(self.role, Role::Spare | Role::Own(_))
-            || self.leases.offer().stopped.iter().any(|it| matches!(it, Process::Member(..)))
+        matches!(self.role, Role::Spare | Role::Own(_)) || self.awaits_successor()
+    }
+
+    fn awaits_successor(&self) -> bool {
+        self.leases.offer().stopped.iter().any(|it| matches!(it, Process::Member(..)))
+    }
+
+    fn change_bookmark(&mut self, change: impl FnOnce(&mut Bookmark)) {
+        let before = self.bookmark.clone();
+        change(&mut self.bookmark);
+        if self.bookmark != before
+            && let Err(error) = self.bookmark.write(&self.store, &self.machine)
+        {
+            self.output
+                .note(format_args!("cannot note this machine's part in the job for its next start: {error}"));
+        }
+    }
+
+    /// How soon it must be polled again.
+    pub fn turn(&self) -> Duration {
+        if self.is_active() { TURN } else { IDLE_TURN }
     }
 
     /// Whether it has anything to say to the job.
-    pub fn is_active(&self) -> bool {
+    fn is_active(&self) -> bool {
         let Offer { taken, stopped, .. } = self.leases.offer();
-        self.role != Role::Full || !taken.is_empty() || !stopped.is_empty()
+        self.role != Role::Full || !taken.is_empty() || !stopped.is_empty() || self.args.max_absence.is_some()
     }
 
     pub fn note(&mut self, note: Note) {
         match note {
             Note::Voters(voters) => self.courier.try_voters(voters),
+            Note::ReserveSeeds(seeds) => {
+                self.courier.add_seeds(&seeds);
+                self.change_bookmark(|it| it.reserve_seeds = seeds);
+            }
+            Note::Closed => (self.has_closed, self.absence) = (true, None),
             Note::Joined(rank, name) => {
+                self.has_closed = false;
                 self.members.insert(rank, Process::Member(rank, name));
                 self.leases.note_joined(rank);
+                if !self.own.contains(&rank) {
+                    self.change_bookmark(|it| _ = it.taken.insert(rank, Process::Member(rank, name)));
+                }
             }
             Note::Superseded(rank) => _ = self.running.remove(&rank),
         }
@@ -152,7 +216,10 @@ impl<'a> Standby<'a> {
     pub fn poll(&mut self, takes_more: bool) -> Result<Option<Change>> {
         let change = loop {
             if let Some(duty) = self.leases.poll(self.began.elapsed()) {
-                break Some(self.announce(duty));
+                match self.announce(duty) {
+                    None => continue,
+                    change => break change,
+                }
             }
             self.update_role();
             self.leases.set_purpose(if takes_more { self.purpose() } else { Purpose::Watch });
@@ -181,7 +248,7 @@ impl<'a> Standby<'a> {
         if self.role == Role::Own(Vec::new())
             || (self.role == Role::Spare && self.leases.has_joined() && taken.is_empty())
         {
-            self.role = if self.absorbs { Role::Absorber } else { Role::Full };
+            self.role = if self.args.absorb { Role::Absorber } else { Role::Full };
         }
     }
 
@@ -191,12 +258,13 @@ impl<'a> Standby<'a> {
             let member = self.running.iter().find_map(|rank| self.members.get(rank).cloned());
             member.or_else(|| self.running.iter().find(|&&it| !self.leases.is_joining(it)).map(by_host))
         };
+        let idle = if self.awaits_successor() { Purpose::TakeBack } else { Purpose::Watch };
         match &self.role {
             _ if Instant::now() < self.rests_until => Purpose::Watch,
             Role::Spare => Purpose::Spare,
             Role::Own(_) => Purpose::Return(self.unstarted()),
-            Role::Absorber => own().map_or(Purpose::Watch, Purpose::Absorb),
-            Role::Full => Purpose::Watch,
+            Role::Absorber => own().map_or(idle, Purpose::Absorb),
+            Role::Full => idle,
         }
     }
 
@@ -205,8 +273,8 @@ impl<'a> Standby<'a> {
         own.iter().filter(|it| !self.running.contains(&it.0)).cloned().collect()
     }
 
-    fn announce(&mut self, duty: Duty) -> Change {
-        match duty {
+    fn announce(&mut self, duty: Duty) -> Option<Change> {
+        Some(match duty {
             Duty::Take(Cause::Return, ranks) => {
                 self.output.note(format_args!("moving {} here from another host", name_ranks(&ranks)));
                 Change::Start(ranks)
@@ -230,7 +298,11 @@ impl<'a> Standby<'a> {
                 }
                 Change::Start(vec![rank])
             }
-        }
+            Duty::LetGo(rank) => {
+                self.change_bookmark(|it| _ = it.taken.remove(&rank));
+                return None;
+            }
+        })
     }
 
     fn hear(&mut self, reply: &Reply, sent: Instant) -> Result<Option<Change>> {
@@ -243,7 +315,11 @@ impl<'a> Standby<'a> {
                 reply.size,
                 self.config.size
             );
+            self.leases.forget_stopped();
             return Ok(self.start_own(|_| true));
+        }
+        if reply.history.is_some() && !self.has_closed {
+            self.absence = reply.misses_ranks.then(|| self.absence.unwrap_or_default());
         }
         if is_spare && reply.history.is_some() && !std::mem::replace(&mut self.has_met, true) {
             self.output.note(format_args!("this spare has met the job, and waits for a host to be lost"));
@@ -306,6 +382,7 @@ impl<'a> Standby<'a> {
         let turn = std::mem::replace(&mut self.waited_at, Instant::now()).elapsed().min(2 * TURN);
         self.silence = self.courier.silence().min(self.silence + turn);
         self.leaders_silence += turn;
+        self.absence = self.absence.map(|it| it + turn);
         let has_ended = self.courier.seems_ended() && self.silence > LAST_CALL;
         let is_silent = self.silence >= self.config.join_timeout;
         if has_ended || is_silent {
@@ -313,6 +390,17 @@ impl<'a> Standby<'a> {
         }
         match self.role {
             _ if !self.leases.offer().taken.is_empty() => self.leaders_silence = Duration::ZERO,
+            // The job may have only former spares left, so that nobody else would listen at its reserve seeds.
+            Role::Spare
+                if !self.has_met
+                    && !self.bookmark.reserve_seeds.is_empty()
+                    && self.awaits_successor()
+                    && self.silence > LEADER_PATIENCE =>
+            {
+                self.leases.forget_stopped();
+                self.role = Role::Full;
+                return Ok(Some(Change::Start(self.bookmark.taken.keys().copied().collect())));
+            }
             Role::Spare if has_ended => {
                 self.output.note(format_args!("the job has ended without this spare"));
                 self.role = Role::Full;
@@ -322,7 +410,7 @@ impl<'a> Standby<'a> {
                 "no rank of the job has answered this spare within COSCATTER_JOIN_TIMEOUT; it needs the job's seeds and key"
             ),
             Role::Own(_) => {
-                let is_unasked = match self.voters() {
+                let is_unasked = match self.courier.voters() {
                     [] => !self.courier.awaits_reply() || self.leaders_silence > SEED_PATIENCE,
                     _ if self.running.is_empty() => self.leaders_silence > LEADER_PATIENCE,
                     _ => has_ended || is_silent,

@@ -5,7 +5,7 @@ use super::input::Input;
 use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
-use super::standby::{self, Change, Standby};
+use super::standby::{Change, Standby};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
 use coscatter::Rank;
@@ -186,11 +186,7 @@ impl<'a> Job<'a> {
             }
             let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
             let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
-            let turn = if self.standby.as_ref().is_some_and(Standby::is_active) {
-                standby::TURN
-            } else {
-                Duration::MAX
-            };
+            let turn = self.standby.as_ref().map_or(Duration::MAX, Standby::turn);
             match signals.recv_timeout(patience.min(turn)).ok() {
                 Some(SIGCHLD) => self.reap(),
                 // A second Ctrl-C does not wait.
@@ -268,6 +264,12 @@ impl<'a> Job<'a> {
             let is_running = self.phase == Phase::Running;
             let Some(standby) = &mut self.standby else { return true };
             match standby.poll(is_running && self.ends.is_empty()) {
+                Ok(None) if is_running && standby.is_out_of_patience() => {
+                    self.output
+                        .note("the job has lacked a rank for longer than --max-absence, so it ends here");
+                    self.code.get_or_insert(1);
+                    self.ask_to_end(Signal::TERM, self.args.grace);
+                }
                 Ok(None) => return true,
                 Ok(Some(Change::Kill(ranks))) => self.kill(&ranks),
                 Ok(Some(Change::Start(ranks))) => {
@@ -290,8 +292,7 @@ impl<'a> Job<'a> {
             self.ranks.clone_from(&ranks);
         }
         if let Some((logbook, standby)) = self.logbook.as_ref().zip(self.standby.as_ref())
-            && !standby.voters().is_empty()
-            && let Err(error) = logbook.tell_voters(standby.voters())
+            && let Err(error) = standby.contacts().try_for_each(|note| logbook.tell(&note))
         {
             self.output
                 .note(format_args!("cannot name the voters to the ranks, which will need a seed: {error}"));

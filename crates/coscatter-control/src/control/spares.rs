@@ -7,9 +7,20 @@ use coscatter_channel::Mail;
 use std::net::SocketAddr;
 
 impl Control {
-    /// Has this process greet the ranks at these addresses as it does the seeds, which may have died.
+    /// Its launcher has this process greet the ranks at these addresses as it does the seeds, which may have died.
     pub fn set_contacts(&mut self, contacts: Vec<SocketAddr>) {
-        self.directory.contacts = contacts;
+        (self.directory.contacts, self.vacancies.doubt.has_launcher) = (contacts, true);
+    }
+
+    /// Greets the voters once in each timeout in which this process misses a peer. They answer if it has been superseded.
+    pub fn check_seat(&mut self, mail: &Mail) {
+        let Some(roster) = self.coordinator.as_ref().map(|it| &it.roster) else { return };
+        if self.vacancies.doubt.is_due(mail.now, !mail.channels.suspects().is_empty(), self.settings.timeout)
+        {
+            for voter in roster.topology().voters().into_iter().filter(|&it| it != mail.me) {
+                self.directory.tell_of_successor(mail.now, &roster.member_infos()[voter.index()]);
+            }
+        }
     }
 
     /// Once all ranks have caught up in this epoch, `has_loss` says whether any kept block is on no disk.
@@ -17,7 +28,12 @@ impl Control {
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
         }
-        self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss)
+        let mut reply =
+            self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
+        if self.coordinator.is_none() && self.memory.epoch.is_some() {
+            reply.note_absent(offer, &self.directory.missing());
+        }
+        reply
     }
 
     /// An epoch has begun. The processes that a move has replaced would see only silence, so the voters tell them.

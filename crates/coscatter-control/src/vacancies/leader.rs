@@ -127,6 +127,12 @@ impl Vacancies {
                 let (cause, hosts) = self.vacant_hosts(mail, (settings, coordinator), &moving);
                 (cause, self.absorb(mail, coordinator, offer, (cause, hosts.concat())).unwrap_or_default())
             }
+            Purpose::TakeBack => {
+                let (cause, mut hosts) = self.vacant_hosts(mail, (settings, coordinator), &moving);
+                let was_ours = |rank: &Rank| offer.stopped.iter().any(|it| it.rank() == *rank);
+                hosts.retain(|ranks| cause == Cause::Loss && ranks.iter().all(was_ours));
+                (cause, alone(hosts.concat()))
+            }
             // One host's at a time, since no host has both copies of a block.
             Purpose::Return(wanted) => {
                 let host = |rank: Rank| topology.host(rank);

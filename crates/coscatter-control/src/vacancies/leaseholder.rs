@@ -1,16 +1,19 @@
 //! A launcher's side of the leases, on the launcher's own clock.
 //!
 //! It runs a process that has not joined only while it has the lease. And it stays the launcher of a rank that has been
-//! superseded until an epoch has begun with the successor. So a move that fails leaves no rank without a launcher.
+//! superseded until the successor has caught up. So a move that fails leaves no rank without a launcher.
 
 use super::leases::MAX_MOVES;
 use super::offer::{Cause, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict};
 use coscatter_base::{Rank, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// For how long all voters that answer must say that a succession has failed. Another taker may be about to get the rank.
 const SECOND_THOUGHT: Duration = Duration::from_secs(1);
+
+/// The same for a job that is starting again. The machine that has the rank on its command line may be late.
+const LATE_START: Duration = Duration::from_secs(3);
 
 /// What a launcher must do.
 #[derive(Debug, PartialEq)]
@@ -21,6 +24,8 @@ pub enum Duty {
     Kill(Vec<Rank>),
     /// Start this rank again on its store, since nobody else runs it.
     TakeBack(Rank),
+    /// Count this rank as another's from now on.
+    LetGo(Rank),
 }
 
 /// The leases of one launcher.
@@ -33,14 +38,16 @@ pub struct Leaseholder {
     /// The last few moves whose ranks have joined.
     joined: VecDeque<u64>,
     failed_since: BTreeMap<Rank, Time>,
+    /// The ranks whose stopped processes were those of an earlier launcher.
+    inherited: BTreeSet<Rank>,
     duties: VecDeque<Duty>,
 }
 
 impl Leaseholder {
     /// A launcher on `host`, which begins with this `offer`.
     pub fn new(offer: Offer, host: String) -> Leaseholder {
-        let (ends, joined, failed_since, duties) = Default::default();
-        Leaseholder { offer, host, ends, joined, failed_since, duties }
+        let (ends, joined, failed_since, inherited, duties) = Default::default();
+        Leaseholder { offer, host, ends, joined, failed_since, inherited, duties }
     }
 
     /// What it says to the job.
@@ -69,19 +76,34 @@ impl Leaseholder {
         }
         reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
         for &(rank, succession) in &reply.stopped {
-            match succession {
-                _ if !self.offer.stopped.iter().any(|it| it.rank() == rank) => {}
-                Succession::Done => self.forget(rank),
-                Succession::Pending => _ = self.failed_since.remove(&rank),
-                Succession::Failed
-                    if sent >= *self.failed_since.entry(rank).or_insert(now) + SECOND_THOUGHT =>
-                {
-                    self.forget(rank);
-                    self.duties.push_back(Duty::TakeBack(rank));
-                }
-                Succession::Failed => {}
+            if self.has_stopped(rank) {
+                self.hear_succession([now, sent], rank, succession);
             }
         }
+    }
+
+    fn hear_succession(&mut self, [now, sent]: [Time; 2], rank: Rank, succession: Succession) {
+        let patience = match succession {
+            Succession::Done => {
+                self.forget(rank);
+                return self.duties.push_back(Duty::LetGo(rank));
+            }
+            Succession::Pending => {
+                self.failed_since.remove(&rank);
+                return;
+            }
+            Succession::Failed => SECOND_THOUGHT,
+            Succession::Absent if self.inherited.contains(&rank) => LATE_START,
+            Succession::Absent => return,
+        };
+        if sent >= *self.failed_since.entry(rank).or_insert(now) + patience {
+            self.forget(rank);
+            self.duties.push_back(Duty::TakeBack(rank));
+        }
+    }
+
+    fn has_stopped(&self, rank: Rank) -> bool {
+        self.offer.stopped.iter().any(|it| it.rank() == rank)
     }
 
     /// The next thing to do.
@@ -118,6 +140,12 @@ impl Leaseholder {
         self.offer.stopped.push(process);
     }
 
+    /// The same for a process of this machine's last launcher, which may have stopped with the whole job.
+    pub fn inherit(&mut self, process: Process) {
+        self.inherited.insert(process.rank());
+        self.offer.stopped.push(process);
+    }
+
     /// The job has ended, so no rank is to be taken back.
     pub fn forget_stopped(&mut self) {
         (self.offer.stopped, self.failed_since) = Default::default();
@@ -126,6 +154,7 @@ impl Leaseholder {
     fn forget(&mut self, rank: Rank) {
         self.offer.stopped.retain(|it| it.rank() != rank);
         self.failed_since.remove(&rank);
+        self.inherited.remove(&rank);
     }
 
     fn ranks_in(&self, granted: &Move) -> Vec<Rank> {
@@ -151,6 +180,7 @@ impl Leaseholder {
             }
             Purpose::Absorb(_) => true,
             Purpose::Return(wanted) => ranks.iter().all(|rank| wanted.iter().any(|it| it.0 == *rank)),
+            Purpose::TakeBack => ranks.iter().all(|&rank| self.has_stopped(rank)),
             Purpose::Watch | Purpose::Drain { .. } => false,
         };
         fits && ranks.is_sorted_by(|a, b| a < b) && ranks.last().is_some_and(|last| last.0 < size)

@@ -20,10 +20,12 @@ mod missed;
 mod offer;
 mod poll;
 mod restarted;
+mod seeds;
 mod takers;
 
 pub use leaseholder::{Duty, Leaseholder};
 pub use offer::{Cause, Draining, Move, Offer, Process, Purpose, Reply, Verdict};
+pub use seeds::reserve_seeds;
 
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::codec::decode;
@@ -54,6 +56,7 @@ struct Grant {
 
 #[derive(Default)]
 pub(crate) struct Vacancies {
+    pub doubt: seeds::Doubt,
     holder: Holder,
     leases: Leases,
     drains: Drains,
@@ -105,12 +108,13 @@ impl Vacancies {
         let is_bare = settings.job_config.durability == Durability::Bare;
         let (size, (history, epoch, voters, moves, stopped)) = (settings.job_config.size, Default::default());
         let verdict = if is_bare { Verdict::Bare } else { Verdict::NoVacancy };
-        let mut reply = Reply { size, history, epoch, voters, verdict, moves, stopped };
+        let mut reply = Reply { size, history, epoch, voters, misses_ranks: false, verdict, moves, stopped };
         let Some(coordinator) = coordinator else { return reply };
         let (epoch, roster) = (&coordinator.epoch_config.epoch, &coordinator.roster);
         (reply.history, reply.epoch) = (Some(epoch.history), epoch.number);
         reply.voters =
             roster.topology().voters().iter().map(|it| roster.member_infos()[it.index()].address).collect();
+        reply.misses_ranks = !coordinator.commit_state.is_closed() && !coordinator.missed(mail).is_empty();
         if is_bare {
             return reply;
         }
@@ -138,8 +142,10 @@ impl Vacancies {
             _ => Verdict::Undecided,
         };
         reply.moves = self.progress(mail, coordinator, offer);
-        let successions =
-            offer.stopped.iter().map(|it| Some((it.rank(), self.succession(mail, coordinator, it)?)));
+        let successions = offer
+            .stopped
+            .iter()
+            .map(|it| Some((it.rank(), self.succession(mail, coordinator, it, has_loss)?)));
         reply.stopped = successions.flatten().collect();
         reply
     }
@@ -209,10 +215,16 @@ impl Vacancies {
         mail: &mut Mail,
         coordinator: &Coordinator,
         stopped: &Process,
+        has_loss: Option<bool>,
     ) -> Option<Succession> {
         let (rank, roster) = (stopped.rank(), &coordinator.roster);
         if !stopped.is_on(roster) {
-            return Some(if stopped.may_follow(roster) { Succession::Pending } else { Succession::Done });
+            let is_catching_up = matches!(stopped, Process::Member(..)) && has_loss.is_none();
+            return Some(if is_catching_up || stopped.may_follow(roster) {
+                Succession::Pending
+            } else {
+                Succession::Done
+            });
         }
         let has_failed = is_given_up(mail, rank) && !self.leases.ranks(mail.now).contains(&rank);
         let succession = if has_failed { Succession::Failed } else { Succession::Pending };

@@ -27,6 +27,8 @@ pub struct Offer {
 pub enum Purpose {
     /// It would take no further ranks.
     Watch,
+    /// It would take only the ranks of its stopped processes.
+    TakeBack,
     /// An idle machine would take a whole host.
     Spare,
     /// The machine of this process would take a share of one.
@@ -94,6 +96,8 @@ pub struct Reply {
     pub epoch: u64,
     /// Where that epoch's voters listen. They stand in for seeds that have died.
     pub voters: Vec<SocketAddr>,
+    /// Some rank of that epoch is away.
+    pub misses_ranks: bool,
     /// The answer to its purpose.
     pub verdict: Verdict,
     pub(super) moves: Vec<(u64, Progress)>,
@@ -160,12 +164,14 @@ pub(super) enum Progress {
 /// What has become of a stopped process's rank.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Succession {
-    /// An epoch has begun with another process.
+    /// An epoch has begun with another process, which has its blocks.
     Done,
-    /// Another process answers, or has a lease.
+    /// Another process has joined, answers, or has a lease.
     Pending,
-    /// Neither.
+    /// None of these.
     Failed,
+    /// The job is starting again on its stores, and has heard of no process of that rank.
+    Absent,
 }
 
 impl Offer {
@@ -174,9 +180,11 @@ impl Offer {
         Offer { taker, room, purpose, taken: Vec::new(), given_back: Vec::new(), stopped: Vec::new() }
     }
 
-    /// Whether it is only that of an absorber which stands by. Every host may be one.
+    /// Whether it is only that of a launcher which has ranks and stands by. Every host may make one.
     pub fn is_routine(&self) -> bool {
-        matches!(self.purpose, Purpose::Absorb(_)) && self.taken.is_empty() && self.stopped.is_empty()
+        matches!(self.purpose, Purpose::Absorb(_) | Purpose::Watch)
+            && self.taken.is_empty()
+            && self.stopped.is_empty()
     }
 
     /// How often it is made to a job of `size`.
@@ -187,6 +195,14 @@ impl Offer {
 
     pub(super) fn has_taken(&self, id: u64) -> bool {
         self.taken.iter().any(|it| it.id == id)
+    }
+}
+
+impl Reply {
+    /// Adds which ranks of `offer` are `absent`, for a rank that is waiting for the job to start again.
+    pub(crate) fn note_absent(&mut self, offer: &Offer, absent: &[Rank]) {
+        let succession = |rank| if absent.contains(&rank) { Succession::Absent } else { Succession::Pending };
+        self.stopped = offer.stopped.iter().map(|it| (it.rank(), succession(it.rank()))).collect();
     }
 }
 

@@ -7,7 +7,7 @@ use coscatter_control::{Offer, Reply};
 use std::net::SocketAddr;
 
 impl Node {
-    /// Names ranks to greet beside the seeds, before the first event.
+    /// For a rank that has a launcher: names ranks to greet beside the seeds, until the next epoch begins.
     pub fn set_contacts(&mut self, contacts: Vec<SocketAddr>) {
         self.control.set_contacts(contacts);
     }

@@ -25,6 +25,7 @@ use coscatter_control::{Offer, Reply};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::Region;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -112,6 +113,8 @@ pub struct Job {
     pub declared: Option<coscatter_base::LostStores>,
     /// Whether an operator declares lost, rightly or not, whichever stores a start lacks, before it can stop for them.
     pub declares_every_loss: bool,
+    /// By machine, as its launcher has last heard them.
+    pub reserve_seeds: BTreeMap<usize, Vec<SocketAddr>>,
     /// The frames between hosts, while they are counted.
     pub traffic: Option<Traffic>,
     /// Makes the store that an earlier run may have left on the machine where a rank restarts.
@@ -139,6 +142,7 @@ impl Job {
             may_resize: false,
             declared: None,
             declares_every_loss: false,
+            reserve_seeds: BTreeMap::new(),
             traffic: None,
             store_of_another_run: None,
             scenario,

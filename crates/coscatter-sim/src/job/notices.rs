@@ -22,6 +22,14 @@ impl Job {
                 self.judge.losses.placed(roster.topology());
                 self.judge.outcasts.begin(&roster);
                 process.roster = Some(roster.clone());
+                // Only ranks that have a launcher use them.
+                if self.scenario.fault_mix.has_takeovers() {
+                    let seeds =
+                        Vec::from_iter(self.scenario.seeds.iter().map(|&it| crate::net::seed_address(it)));
+                    let contacts = coscatter_control::reserve_seeds(&roster, &seeds);
+                    process.node.iter_mut().for_each(|node| node.set_contacts(contacts.clone()));
+                    self.reserve_seeds.insert(self.net.ends[pid].machine, contacts);
+                }
                 self.enrol(pid, &roster)?;
                 self.cue(pid, Cue::Roster);
             }

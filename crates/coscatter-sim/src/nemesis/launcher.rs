@@ -108,6 +108,7 @@ impl Launcher {
                 Duty::Take(_, ranks) => self.take(job, &ranks, mishap.take()),
                 Duty::Kill(ranks) => self.kill(job, &ranks),
                 Duty::TakeBack(rank) => self.start(job, rank, &voters.addresses),
+                Duty::LetGo(rank) => _ = self.members.remove(&rank),
             }
         }
         for (rank, _) in Vec::from_iter(self.late.extract_if(.., |(_, at)| *at <= now)) {
@@ -194,7 +195,8 @@ impl Launcher {
 pub(super) fn start(job: &mut Job, (rank, machine): (Rank, usize), disk: Disk, voters: &[SocketAddr]) -> Pid {
     job.start(rank, machine, disk);
     let pid = job.newest(rank);
-    job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(voters.to_vec()));
+    let contacts = [voters, job.reserve_seeds.get(&machine).map_or(&[], Vec::as_slice)].concat();
+    job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(contacts.clone()));
     pid
 }
 

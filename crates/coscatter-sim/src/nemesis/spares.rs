@@ -13,7 +13,6 @@ use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
 use coscatter_base::{Host, Rank, Round, Time, Topology};
 use coscatter_control::{Offer, Process, Purpose};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 pub(super) const OFFER_GAP: Duration = ms(50);
@@ -150,11 +149,11 @@ impl Nemesis {
         if is_disturbed {
             episode.after = job.judge.witnesses.iter().map(|it| it.decided).max().unwrap_or_default().next();
         }
-        if job.judge.witnesses.iter().all(|it| it.is_alive && it.committed > episode.after) {
+        if job.judge.witnesses.iter().all(|it| it.is_alive && it.committed > episode.after)
+            && episode.have_predecessors_stopped(job)
+        {
             let hosts = job.processes[job.newest(Rank(0))].roster.as_ref().map(|it| it.topology().hosts());
             ensure!(episode.drain.is_none() || hosts <= Some(episode.hosts), "a drain has split its host");
-            // No seed may be left to tell them.
-            job.superseded().into_iter().for_each(|pid| job.kill(pid));
             self.plan(job, Duration::ZERO, Step::Aim);
             return Ok(());
         }
@@ -205,6 +204,13 @@ fn choose_hosts(job: &mut Job, topology: &Topology) -> Vec<Host> {
 }
 
 impl Episode {
+    /// Those that are paused for good are killed. The others must hear that they are superseded.
+    fn have_predecessors_stopped(&self, job: &mut Job) -> bool {
+        let for_good = self.outages.iter().filter(|it| it.ends == Time::MAX);
+        for_good.flat_map(|it| &it.pids).for_each(|&pid| job.kill(pid));
+        job.superseded().is_empty()
+    }
+
     /// Strikes and heals what is due. True while more of that is to come.
     fn run_outages(&mut self, job: &mut Job) -> bool {
         let (now, mut is_disturbed) = (job.agenda.now, false);
@@ -224,11 +230,7 @@ impl Episode {
                 if job.processes[job.newest(rank)].node.is_none() {
                     job.kill(*pid);
                     let disk = std::mem::take(&mut job.processes[*pid].disk);
-                    let address = job.net.ends[*pid].address;
                     (*pid, is_disturbed) = (start(job, (rank, machine), disk, &self.voters.addresses), true);
-                    if job.net.ends[*pid].address != address {
-                        name_a_seed_if_none_is_left(job, &self.voters.addresses);
-                    }
                 } else if now < outage.ends + OFFER_GAP {
                     job.set_paused(*pid, false);
                 }
@@ -241,19 +243,5 @@ impl Episode {
             start(job, (end.rank, end.machine), disk, &self.voters.addresses);
         }
         is_disturbed || now <= job.net.settled_at
-    }
-}
-
-/// Promise 9 needs a seed. If the job has left all their machines and every voter's port is gone, the user must name another.
-fn name_a_seed_if_none_is_left(job: &mut Job, voters: &[SocketAddr]) {
-    let newest = Vec::from_iter((0..job.scenario.size() as u32).map(|rank| job.newest(Rank(rank))));
-    let living = || newest.iter().copied().filter(|&it| job.processes[it].node.is_some());
-    let can_meet = newest.iter().any(|&it| job.scenario.seeds.contains(&job.net.ends[it].machine))
-        || living().any(|it| voters.contains(&job.net.ends[it].address));
-    if let Some(first) = living().min().filter(|_| !can_meet) {
-        let contacts = [voters, &[job.net.ends[first].address]].concat();
-        for &pid in newest.iter().filter(|&&it| it != first) {
-            job.processes[pid].node.iter_mut().for_each(|node| node.set_contacts(contacts.clone()));
-        }
     }
 }

@@ -25,7 +25,7 @@ pub struct Courier {
     key: Key,
     name: u64,
     size: usize,
-    seeds: Vec<SocketAddr>,
+    seeds: BTreeSet<SocketAddr>,
     /// The job, the latest of its epochs that has been heard of, and the voters of that.
     history: Option<EpochId>,
     epoch: u64,
@@ -60,7 +60,7 @@ impl Courier {
             key,
             name,
             size: config.size,
-            seeds: config.seeds.clone(),
+            seeds: config.seeds.iter().copied().collect(),
             history: None,
             epoch: 0,
             voters: Vec::new(),
@@ -98,6 +98,11 @@ impl Courier {
         if self.has_lost_epoch() {
             self.voters = voters;
         }
+    }
+
+    /// Asks these beside the seeds, whenever it is out of touch.
+    pub fn add_seeds(&mut self, seeds: &[SocketAddr]) {
+        self.seeds.extend(seeds);
     }
 
     /// For how long no rank has answered.
@@ -149,7 +154,7 @@ impl Courier {
             .iter()
             .enumerate()
             .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
-        let seeds = if self.has_lost_epoch() { &self.seeds[..] } else { &[] };
+        let seeds = self.has_lost_epoch().then_some(&self.seeds).into_iter().flatten();
         for &address in voters.map(|(_, voter)| voter).chain(seeds) {
             if !self.asked.contains(&address) {
                 let (tell, key, offer, sent) =

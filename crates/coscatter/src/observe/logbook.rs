@@ -5,6 +5,7 @@
 //! A rank opens the launcher's descriptor, since a wrapper may have closed its own. In a container it has only its own.
 
 use coscatter_base::{Incarnation, Rank, Roster};
+use coscatter_os::growing_a_file;
 use coscatter_os::standard_streams;
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -22,17 +23,21 @@ const NAME: &str = "coscatter-logbook";
 pub enum Note {
     /// Where the voters listen.
     Voters(Vec<SocketAddr>),
+    /// Where the job meets, if no host of its seeds is left in it.
+    ReserveSeeds(Vec<SocketAddr>),
     /// A process has begun an epoch under this name.
     Joined(Rank, Incarnation),
     /// A newer process has shut out the launcher's. To restart that would shut the newer out in turn.
     Superseded(Rank),
+    /// The job has closed, so it misses nobody.
+    Closed,
 }
 
 fn append(mut file: &File, note: &Note) -> io::Result<()> {
     file.write_all((serde_json::to_string(note)? + "\n").as_bytes())
 }
 
-fn parse(text: &str) -> impl DoubleEndedIterator<Item = Note> {
+fn parse(text: &str) -> impl Iterator<Item = Note> {
     text.lines().filter_map(|line| serde_json::from_str(line).ok())
 }
 
@@ -58,9 +63,9 @@ impl Logbook {
         format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
     }
 
-    /// Has the ranks that start from now on greet these voters.
-    pub fn tell_voters(&self, voters: &[SocketAddr]) -> io::Result<()> {
-        append(&self.file, &Note::Voters(voters.to_vec()))
+    /// Leaves a note for the ranks that start from now on.
+    pub fn tell(&self, note: &Note) -> io::Result<()> {
+        append(&self.file, note)
     }
 
     /// The notes that have come since the last call.
@@ -71,6 +76,14 @@ impl Logbook {
         self.read_bytes += bytes.len() as u64;
         Ok(parse(&String::from_utf8_lossy(&bytes)).collect())
     }
+}
+
+/// Whom a rank greets beside the seeds.
+#[derive(Default)]
+pub(crate) struct Contacts {
+    /// Until it has joined.
+    pub voters: Vec<SocketAddr>,
+    pub reserve_seeds: Vec<SocketAddr>,
 }
 
 /// A rank's way to its launcher's logbook.
@@ -91,8 +104,12 @@ impl Entry {
         self.append(&Note::Superseded(self.rank));
     }
 
+    pub fn note_closed(&self) {
+        self.append(&Note::Closed);
+    }
+
     /// This process is `rank` of its world.
-    pub fn note_epoch(&mut self, rank: Rank, roster: &Roster) {
+    pub fn note_epoch(&mut self, rank: Rank, roster: &Roster, reserve_seeds: &[SocketAddr]) {
         let members = roster.member_infos();
         let name = members[rank.index()].incarnation;
         if self.name.replace(name) != Some(name) {
@@ -100,17 +117,23 @@ impl Entry {
         }
         let voters =
             Vec::from_iter(roster.topology().voters().into_iter().map(|it| members[it.index()].address));
-        if self.voters() != voters {
+        let noted = self.contacts();
+        if noted.voters != voters {
             self.append(&Note::Voters(voters));
+        }
+        if noted.reserve_seeds != reserve_seeds {
+            self.append(&Note::ReserveSeeds(reserve_seeds.to_vec()));
         }
     }
 
-    /// The voters that were noted last.
-    pub fn voters(&self) -> Vec<SocketAddr> {
+    /// Those that were noted last.
+    pub fn contacts(&self) -> Contacts {
         let text = self.open().and_then(|file| io::read_to_string(file).ok()).unwrap_or_default();
-        let last =
-            parse(&text).rev().find_map(|note| if let Note::Voters(it) = note { Some(it) } else { None });
-        last.unwrap_or_default()
+        parse(&text).fold(Contacts::default(), |known, note| match note {
+            Note::Voters(voters) => Contacts { voters, ..known },
+            Note::ReserveSeeds(reserve_seeds) => Contacts { reserve_seeds, ..known },
+            Note::Joined(..) | Note::Superseded(_) | Note::Closed => known,
+        })
     }
 
     fn open(&self) -> Option<File> {
@@ -124,6 +147,6 @@ impl Entry {
     }
 
     fn append(&self, note: &Note) {
-        let _ = self.open().map(|file| append(&file, note));
+        let _ = self.open().map(|file| growing_a_file(|| append(&file, note)));
     }
 }

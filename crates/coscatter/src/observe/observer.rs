@@ -2,13 +2,14 @@
 
 use super::line::{Committed, Line, Place};
 use super::locator;
-use super::logbook::Entry;
+use super::logbook::{Contacts, Entry};
 use super::recorder::Recorder;
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::error::Result;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
+use coscatter_control::reserve_seeds;
 use coscatter_core::node::{Answer, Notice, Stop};
 use coscatter_data::combine::Block;
 use std::net::SocketAddr;
@@ -20,8 +21,9 @@ pub(crate) struct Observer {
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
     for_launcher: Option<Entry>,
-    /// The voters that its launcher has last heard of.
-    pub contacts: Vec<SocketAddr>,
+    seeds: Vec<SocketAddr>,
+    /// If it has a launcher.
+    pub contacts: Option<Contacts>,
     /// The round of the last checkpoint, and its bytes.
     checkpoint: Option<(Round, u64)>,
     _locator: Option<CloseOnFork<std::fs::File>>,
@@ -43,7 +45,8 @@ impl Observer {
             rank: Rank(config.rank as u32),
             recorder,
             last_failed: Round(0),
-            contacts: for_launcher.as_ref().map(Entry::voters).unwrap_or_default(),
+            seeds: config.seeds.clone(),
+            contacts: for_launcher.as_ref().map(Entry::contacts),
             for_launcher,
             checkpoint: None,
             _locator: locator::wear(config),
@@ -53,13 +56,18 @@ impl Observer {
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {
         match notice {
             Notice::Roster(roster) => {
-                self.for_launcher.iter_mut().for_each(|entry| entry.note_epoch(self.rank, roster));
+                if let Some(entry) = &mut self.for_launcher {
+                    let reserve_seeds = reserve_seeds(roster, &self.seeds);
+                    entry.note_epoch(self.rank, roster, &reserve_seeds);
+                    self.contacts = Some(Contacts { voters: Vec::new(), reserve_seeds });
+                }
                 self.record(|| Line::Place(place(self.rank, roster, history)))
             }
             Notice::Stopped(Stop::Superseded { .. }) => {
                 self.for_launcher.iter().for_each(Entry::note_superseded)
             }
             Notice::CommitState(state) => {
+                self.for_launcher.iter().filter(|_| state.is_closed()).for_each(Entry::note_closed);
                 self.checkpoint =
                     state.checkpoint().map(|it| (it.round, it.items.saturating_mul(it.item_bytes)))
             }

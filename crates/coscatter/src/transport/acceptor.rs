@@ -97,6 +97,10 @@ impl Acceptor {
         self.listeners.give_up_seeds()
     }
 
+    pub fn want_seeds(&mut self, context: &Context, seeds: &[std::net::SocketAddr]) {
+        self.listeners.want_seeds(context, seeds);
+    }
+
     /// Who has come through since the last call.
     pub fn arrivals(&mut self) -> Vec<Arrival> {
         std::mem::take(&mut self.arrivals)

@@ -31,6 +31,11 @@ pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
 }
 
 impl Net {
+    /// Listens at those of these further seeds that are this machine's, as soon as they are free.
+    pub fn want_seeds(&mut self, seeds: &[SocketAddr]) {
+        self.acceptor.want_seeds(&self.context, seeds);
+    }
+
     /// Gives each spare that has come the reply to its offer.
     pub fn answer_spares(&mut self, mut reply_to: impl FnMut(&Offer) -> Option<Reply>) {
         for (spare, offer) in self.spares.drain(..) {

@@ -190,6 +190,16 @@ impl Listeners {
         }
     }
 
+    /// Takes these as seeds too.
+    pub fn want_seeds(&mut self, context: &Context, seeds: &[SocketAddr]) {
+        let new = Vec::from_iter(seeds.iter().filter(|it| !self.seeds.contains(it)));
+        if !new.is_empty() {
+            self.seeds.extend(new.clone());
+            self.wanted_seeds.extend(new);
+            self.take_seeds(context);
+        }
+    }
+
     pub fn want_no_more_seeds(&mut self) {
         (self.wanted_seeds, self.retry_at) = (Vec::new(), None);
     }

@@ -121,7 +121,6 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             let mut node = Node::new(settings, boot);
             node.set_world(world, is_one_of_several);
             node.set_command(command);
-            node.set_contacts(observer.contacts.clone());
             node.set_names_store(is_stored && names_store);
             if may_resize {
                 node.allow_resize();
@@ -130,6 +129,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             beside.into_iter().for_each(|it| node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(it))));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;
+            engine.use_contacts();
             *shared.progress_lock.lock() = Some(engine);
             requests.offer(Arc::<Shared>::downgrade(&shared));
             shared.run(&mut logs)

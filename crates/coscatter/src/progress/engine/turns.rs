@@ -336,8 +336,17 @@ impl Engine {
         self.reserves[driver as usize].fill();
     }
 
+    pub fn use_contacts(&mut self) {
+        let Some(contacts) = &self.observer.contacts else { return };
+        self.node.set_contacts([&contacts.voters[..], &contacts.reserve_seeds].concat());
+        self.net.want_seeds(&contacts.reserve_seeds);
+    }
+
     fn pass_on(&mut self, notice: Notice, driver: Driver) {
         self.observer.note(&notice, self.node.history());
+        if matches!(notice, Notice::Roster(_)) {
+            self.use_contacts();
+        }
         if let Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) = &notice
             && **stats != Stats::default()
         {
