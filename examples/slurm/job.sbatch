@@ -19,6 +19,10 @@ set -euo pipefail
 ranks=$1
 shift
 export WORKERS=$((SLURM_JOB_NUM_NODES - ${SPARES:-0}))
+if [ "${SPARES:-0}" -gt 0 ] && [ "$WORKERS" -lt 3 ]; then
+    echo "a spare can take over only in a job with three other nodes or more" >&2
+    exit 2
+fi
 
 # Three nodes are seeds, so that a restarted rank finds one. The job's number keeps the port apart from others'.
 port=$((20000 + SLURM_JOB_ID % 10000))
@@ -31,8 +35,12 @@ export COSCATTER_KEY
 # Without a spare, nobody would come for the ranks of a node that has ended.
 if [ "${SPARES:-0}" -gt 0 ]; then on_loss=(--no-kill --kill-on-bad-exit=0 --wait=0); else on_loss=(--no-kill=off --kill-on-bad-exit); fi
 
-# SLURM_NODEID differs between the nodes, so it is their shell that must expand it.
-srun --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
-    if [ "$SLURM_NODEID" -lt "$WORKERS" ]; then place=--node=$SLURM_NODEID; else place=--spare; fi
-    exec coscatter run "$place" "$@"' - \
-    --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 -- "$@"
+# SLURM_NODEID differs between the nodes, so it is their shell that must expand it. A spare has a folder of its own,
+# since a node that hangs keeps its locks. Once no spare is left for a lost rank, --max-absence ends the job.
+# srun would inherit the --export and the number of tasks that sbatch was given.
+srun --export=ALL --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
+    place=(--node "$SLURM_NODEID") spare=$((SLURM_NODEID - WORKERS))
+    [ $spare -lt 0 ] || place=(--spare ${COSCATTER_STORE:+--store "$COSCATTER_STORE/spare-$spare"})
+    exec coscatter run "${place[@]}" "$@"' - \
+    --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 \
+    --max-absence "${COSCATTER_JOIN_TIMEOUT:-300s}" -- "$@"
