@@ -6,7 +6,8 @@
 
 **Cause.** The wait: a read error was answered as *busy*, like a full queue, and a busy holder is waited for. `last_checkpoint` and `open` in another layout shared it.
 
-**Fix.** It is answered as *cannot*. A holder that says only that for a timeout counts as out of reach.
+**Fix.** It is answered as *cannot*. A holder that says only that for three timeouts counts as out of reach, as for a read.
+A first try allowed one. In seed 4388 of `--checkpoints` a few passing errors in a row then made a restore *unavailable*.
 
 **Cost.** None.
 

@@ -36,7 +36,7 @@ pub(super) enum Failure {
     Expired,
     Lost,
     Unavailable,
-    /// All who have it, such as this one, have failed to read it for a whole timeout.
+    /// All who have it, such as this one, have failed to read it again and again.
     Unreadable(Rank),
 }
 
@@ -118,9 +118,10 @@ impl Fetcher {
         };
         let (mut best, mut progress_at, mut is_coming) = (None, want.began, false);
         let changes = self.sources.get(&id).map_or(0, |(_, changes)| *changes);
-        let is_unable = |holder: &Rank| {
-            want.failures.get(holder).is_some_and(|[first, last]| *last - *first >= self.timeout)
-        };
+        // A caller has a read's patience. A repair only turns to its other blocks, and comes back.
+        let patience = self.timeout.saturating_mul(if asker == Asker::Repair { 1 } else { 3 });
+        let is_unable =
+            |holder: &Rank| want.failures.get(holder).is_some_and(|[first, last]| *last - *first >= patience);
         let (mut unable, mut are_all_unable) = (None, true);
         for (holder, state) in want.holders.iter_mut().filter(may_have) {
             let (health, ends) = (mail.channels.health(now, *holder), mail.channels.ends(*holder));
