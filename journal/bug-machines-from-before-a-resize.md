@@ -9,4 +9,4 @@
 
 **Cost.** A start with the wrong number of ranks is refused once all have met, and no longer at once.
 
-**Guessed wrongly.** That only a process without a working log should give way. The test passed so, but real ranks that were cut off with the leader still never stopped.
+**Guessed wrongly.** The first version let only a process without a working log give way, and the check's script still failed. Dropping that condition did not help: it was the launcher that stayed, waiting to hear of the successors from a job of its own size. It now ends too. Only that script shows this last part.

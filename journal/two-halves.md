@@ -24,3 +24,5 @@ Take three hosts, A, B and C. From some moment on, nothing passes between C and 
 So C's side must not go on by itself in 1. The same argument covers two starts that each have half of two or four voters.
 
 `cargo xtask model FalseLoss` has starts with no store in common, where no missing store is lost. With no declaration it finds nothing. With false declarations it finds run 3.
+
+Three starts with true declarations were exhausted only on three stores. On four, with or without a handover, the search ran out of 10 GB.
