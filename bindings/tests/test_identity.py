@@ -1,9 +1,10 @@
 """A process that can't show which world or store is its own is refused, in each language."""
 
+import subprocess
 import sys
 
 import pytest
-from tools import DEPOSIT, Mpi, build, launch, need, run
+from tools import DEPOSIT, Mpi, build, launch, leave_out, need, run
 
 # Each rank adds its case's value in each of two steps. It resumes from the last commit.
 COUNTER = """if True:
@@ -118,3 +119,55 @@ def test_a_program_without_a_name_takes_no_stores_when_the_machines_have_changed
 def test_the_copies_that_srun_broadcasts_join_each_other(tmp_path):
     script = f'copy={tmp_path}/slurm_bcast_7.0_node$COSCATTER_RANK; cp "$0" $copy; exec $copy'
     launch(2, "env", "COSCATTER_JOIN_TIMEOUT=60s", "sh", "-c", script, build("cc", DEPOSIT / "deposit.c"))
+
+
+def test_ranks_that_multiprocessing_spawns_join_each_other(tmp_path):
+    (tmp_path / "spawner.py").write_text("""if True:
+        import coscatter, multiprocessing, sys
+        def work(rank):
+            coscatter.join(rank=rank, size=2, join_timeout="60s").close()
+        if __name__ == "__main__":
+            ranks = [multiprocessing.get_context("spawn").Process(target=work, args=[rank]) for rank in (0, 1)]
+            [rank.start() for rank in ranks]
+            sys.exit(any([rank.join() or rank.exitcode for rank in ranks]))
+    """)
+    launch(1, sys.executable, tmp_path / "spawner.py")
+
+
+@pytest.mark.parametrize("language", ["c++", "python"])
+def test_one_unusable_store_fails_a_communicators_join_on_all_ranks(open_mpi, tmp_path, language):
+    (tmp_path / "rank-1").write_text("no folder")
+    python = sys.executable, "-c", "from mpi4py import MPI; import coscatter; coscatter.join(MPI.COMM_WORLD)"
+    source = tmp_path / "refused.cpp"
+    source.write_text("""
+        #include <coscatter_mpi.h>
+        #include <cstdio>
+        int main() {
+            coscatter_world *world;
+            MPI_Init(nullptr, nullptr);
+            if (coscatter_join_mpi(MPI_COMM_WORLD, nullptr, &world)) std::puts(coscatter_last_error());
+            MPI_Finalize();
+        }""")
+    program = python if language == "python" else [build(open_mpi.cxx, source)]
+    settings = "env", f"COSCATTER_STORE={tmp_path}", "COSCATTER_JOIN_TIMEOUT=60s"
+    assert (
+        open_mpi.run(3, *settings, "sh", "-c", '"$@"; true', "-", *program).count("rank 1 cannot join") == 2
+    )
+
+
+@pytest.mark.parametrize("own_name, addresses", [("127.0.0.1", 1), ("127.0.1.1", 2)])
+def test_a_seed_that_is_the_loopback_by_name_is_served_outwards_or_refused(tmp_path, own_name, addresses):
+    need("ip", "unshare")
+    if subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
+        leave_out("needs namespaces")
+    (tmp_path / "hosts").write_text(f"{own_name} n0\n")
+    machine = f"""set -e; mount --bind {tmp_path}/hosts /etc/hosts; ip link add link1 type veth peer name link2
+        for link in lo link1 link2; do ip link set $link up; done
+        for n in $(seq {addresses}); do ip address add 198.18.$n.1/24 dev link$n; done; exec "$@" """
+    script = """if True:
+        import coscatter, socket
+        with coscatter.join(seeds="n0:7000", key="secret", durability="bare"):
+            socket.create_connection(("198.18.1.1", 7000))
+    """
+    command = "unshare", "--net", "--mount", "sh", "-c", machine, "-", sys.executable, "-c", script
+    assert ("COSCATTER_INTERFACE: is needed" in run(*command, succeeds=addresses == 1)) == (addresses > 1)

@@ -91,7 +91,7 @@ pub unsafe extern "C" fn coscatter_join_allgather(
             Ok(_) => settings(config),
             Err(complaint) => Err(coscatter::Error::Usage(complaint.clone())),
         };
-        let joined = World::join(Config::introduce(config, rank, size, gather)?)?;
+        let joined = World::join_by(config, rank, size, gather)?;
         *world? = Some(Box::new(WorldHandle(joined)));
         Ok(())
     })

@@ -28,6 +28,11 @@ def default_name() -> str:
     return os.path.basename(path.removesuffix("/__main__.py"))
 
 
+def inherited_command() -> str:
+    """The parent's `argv` in a child that `multiprocessing` has spawned, whose own command names only descriptors."""
+    return "\0".join(map(ascii, sys.argv)) if sys.orig_argv[-1:] == ["--multiprocessing-fork"] else ""
+
+
 def _name_of_command(option: str, arguments: list[str]) -> str:
     """A digest of the command line without the program's own arguments, which a restart may change."""
     command = sys.orig_argv[1:]

@@ -23,10 +23,10 @@ pub(crate) fn join(
 ) -> PyResult<World> {
     coscatter::expect_copies();
     let config = config(py, settings)?;
-    let config = match comm {
-        Some(comm) => introduce(config, comm)?,
-        None => config.map_err(raise)?,
-    };
+    if let Some(comm) = comm {
+        return join_by(config, comm);
+    }
+    let config = config.map_err(raise)?;
     let deadline = config.deadline;
     Ok(World::new(waiting::aside(py, || coscatter::World::join(config))?, deadline))
 }
@@ -41,7 +41,12 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
     if let Ok(config) = &mut config
         && std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty())
     {
-        config.set_default_job(unless_signalled(default_job_name(py))?.unwrap_or_default());
+        config.set_default_job(unless_signalled(ask_job(py, "default_name"))?.unwrap_or_default());
+    }
+    if let Ok(config) = &mut config
+        && let Ok(command) = unless_signalled(ask_job(py, "inherited_command"))?
+    {
+        config.set_inherited_command(command);
     }
     for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
         let name = name.str()?.to_string_lossy().into_owned();
@@ -69,12 +74,12 @@ fn text(name: &str, value: Bound<'_, PyAny>) -> PyResult<String> {
     Ok(value.str()?.to_cow()?.into_owned())
 }
 
-fn default_job_name(py: Python<'_>) -> PyResult<String> {
-    py.import("coscatter._job")?.call_method0("default_name")?.extract()
+fn ask_job(py: Python<'_>, function: &str) -> PyResult<String> {
+    py.import("coscatter._job")?.call_method0(function)?.extract()
 }
 
 /// MPI is used only here, on the caller's thread, so any threading level will do.
-fn introduce(config: coscatter::Result<Config>, comm: &Bound<'_, PyAny>) -> PyResult<Config> {
+fn join_by(config: coscatter::Result<Config>, comm: &Bound<'_, PyAny>) -> PyResult<World> {
     if comm.hasattr("Is_inter")? && comm.call_method0("Is_inter")?.is_truthy()? {
         return Err(usage(
             "comm is an intercommunicator, whose two groups cannot make one world; merge it first",
@@ -92,5 +97,16 @@ fn introduce(config: coscatter::Result<Config>, comm: &Bound<'_, PyAny>) -> PyRe
         all.iter_mut().zip(received.to_vec()).for_each(|(place, byte)| *place = byte);
         Ok(())
     };
-    Config::introduce(config, rank, size, allgather).map_err(raise)
+    let config = Config::introduce(config, rank, size, allgather).map_err(raise)?;
+    let (deadline, its) = (config.deadline, config.clone());
+    // The others must hear of Ctrl-C too, or they would wait in the allgather for ever.
+    let started =
+        waiting::aside(comm.py(), move || Ok(coscatter::World::start_join(&its))).inspect_err(|_| {
+            drop(Config::share_start::<()>(Err(Error::Usage("it was interrupted".into())), size, allgather))
+        })?;
+    let started = Config::share_start(started, size, allgather).map_err(raise)?;
+    Ok(World::new(
+        waiting::aside(comm.py(), move || coscatter::World::finish_join(&config, started))?,
+        deadline,
+    ))
 }

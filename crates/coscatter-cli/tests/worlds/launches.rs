@@ -166,3 +166,12 @@ fn a_ranks_other_worlds_tell_its_launcher_nothing() {
         "{ended:?}"
     );
 }
+
+/// See journal/bug-ranks-that-never-meet.md.
+#[test]
+#[should_panic(expected = "they did not join")]
+fn known_issue_ranks_that_call_one_program_by_two_names_do_not_join() {
+    let text = "ln -s \"$0\" ~/name-$RANK; INPUT=1 COSCATTER_JOIN_TIMEOUT=1s exec ~/name-$RANK --exact rank --ignored --nocapture";
+    let ended = Job::start(&mut script("-n 2", tempdir().unwrap().path(), "", text)).wait();
+    assert_eq!(results(&ended), ["1 right"], "they did not join");
+}

@@ -10,6 +10,7 @@ use crate::api::steps::{Steps, Suspended};
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
+use crate::os::close_on_fork::CloseOnFork;
 use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
@@ -42,9 +43,19 @@ pub struct World {
     /// That of the checkpoint which was last asked for.
     pub(crate) last_index: Mutex<Option<(Arc<CheckpointRecord>, Arc<CheckpointIndex>)>>,
     may_resize: bool,
-    _reservation: Option<Arc<crate::os::close_on_fork::CloseOnFork>>,
+    /// See [`Joining::reservation`].
+    _reservation: Option<Arc<CloseOnFork>>,
     /// By their digests: the layouts of kept rounds that had other ranks.
     pub(crate) stored_layouts: Mutex<BTreeMap<u64, Layout>>,
+}
+
+/// A rank that has opened its store and its sockets, and is greeting the others.
+pub struct StartedJoin {
+    settings: coscatter_base::Settings,
+    engine: Running,
+    reservation: Option<Arc<CloseOnFork>>,
+    relay: tracing::Dispatch,
+    called: Instant,
 }
 
 /// Joining, and who is in the job.
@@ -60,12 +71,32 @@ impl World {
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
+        let config = config.completed()?;
+        World::finish_join(&config, World::start_join(&config)?)
+    }
+
+    /// Joins ranks that can already talk: [`Config::introduce`], and then [`join`](World::join). Collective.
+    ///
+    /// A third allgather tells all ranks if one cannot start, as when its store is unusable. So none waits for it.
+    pub fn join_by(
+        config: Result<Config>,
+        rank: usize,
+        size: usize,
+        mut allgather: impl FnMut(&[u8], &mut [u8]) -> std::io::Result<()>,
+    ) -> Result<World> {
+        let config = Config::introduce(config, rank, size, &mut allgather)?;
+        World::finish_join(&config, Config::share_start(World::start_join(&config), size, allgather)?)
+    }
+
+    /// The part of a join that can fail on this rank alone.
+    #[doc(hidden)] // For Python, which waits on another thread than it calls MPI on.
+    #[inline(never)] // The caller's stack may be small.
+    pub fn start_join(config: &Config) -> Result<StartedJoin> {
         let called = Instant::now();
         coscatter_os::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
-        let config = config.completed()?;
-        let ancestor = crate::observe::ancestor_in_place_of(&config);
-        let joining = if ancestor.is_none() { Joining::begin(&config)? } else { Joining::default() };
+        let ancestor = crate::observe::ancestor_in_place_of(config);
+        let joining = if ancestor.is_none() { Joining::begin(config)? } else { Joining::default() };
         crate::os::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
         let logs = Logs::enter(config.rank, config.log)?;
         crate::os::loader::stay_loaded();
@@ -76,7 +107,7 @@ impl World {
         if let Some(pid) = ancestor {
             let problem = format!(
                 "is inherited from process {pid}, which is running as that rank, and would be shut out; start a \
-                 rank's own subprocesses without its launcher's variables"
+                 rank's own subprocesses with COSCATTER_RANK=0 and COSCATTER_SIZE=1"
             );
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
@@ -89,7 +120,22 @@ impl World {
         }
         config.force_simd()?;
         crate::os::allocator::allow_idle(settings.job_config.stocked_heap_bytes());
-        let engine = engine::start(&config, settings, &logs, &joining)?;
+        let engine = engine::start(config, settings, &logs, &joining)?;
+        Ok(StartedJoin {
+            settings,
+            engine,
+            reservation: joining.reservation,
+            relay: logs.subscriber(),
+            called,
+        })
+    }
+
+    /// The part that waits for the other ranks.
+    #[doc(hidden)]
+    #[inline(never)]
+    pub fn finish_join(config: &Config, started: StartedJoin) -> Result<World> {
+        let StartedJoin { settings, engine, reservation, relay, called } = started;
+        let _logs = Logs::enter_again(relay);
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.requests.joined_within(patience, config.join_timeout)?
         else {
@@ -112,7 +158,7 @@ impl World {
             suspended: Mutex::default(),
             last_index: Mutex::default(),
             may_resize: config.resize,
-            _reservation: joining.reservation,
+            _reservation: reservation,
             stored_layouts: Mutex::default(),
         };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {

@@ -9,3 +9,5 @@ mod launchers;
 pub(crate) mod store_folder;
 mod text;
 pub(crate) mod world_id;
+
+pub(crate) use text::OWN_NAME;

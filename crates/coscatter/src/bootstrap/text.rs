@@ -3,7 +3,7 @@
 use crate::bootstrap::key::Key;
 use crate::os::floats::with_default_floats;
 use std::io::Read;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
@@ -77,7 +77,11 @@ pub(super) fn addresses(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
         }
         match seed.trim().to_socket_addrs() {
             // All ranks must pick the same address of a name, whatever order their resolvers give.
-            Ok(found) => addresses.extend(found.min_by_key(|it| (it.is_ipv6(), it.ip().is_loopback(), *it))),
+            Ok(found) => addresses.extend(
+                found
+                    .min_by_key(|it| (it.is_ipv6(), it.ip().is_loopback(), *it))
+                    .map(|it| with_own_name(host, it)),
+            ),
             Err(error) => unresolved.push(format!("the name of seed {} does not resolve ({error})", at + 1)),
         }
     }
@@ -86,6 +90,18 @@ pub(super) fn addresses(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
     }
     Ok((addresses, unresolved))
 }
+
+/// Other machines find this one's name at its real address, whichever loopback address it has here.
+fn with_own_name(host: &str, found: SocketAddr) -> SocketAddr {
+    let is_machines_name =
+        !(host.contains("localhost") || host.contains("loopback") || host.starts_with('['))
+            && host.contains(char::is_alphabetic);
+    let is_loopback = [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()].contains(&found.ip());
+    if is_machines_name && is_loopback { SocketAddr::new(OWN_NAME, found.port()) } else { found }
+}
+
+/// What Debian and its kin make a machine's own name resolve to. Other machines see its real address.
+pub(crate) const OWN_NAME: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1));
 
 pub(super) fn key(secret: &[u8]) -> Parsed<Key> {
     if secret.trim_ascii().is_empty() { Err("holds no secret".into()) } else { Ok(Key::from_secret(secret)) }

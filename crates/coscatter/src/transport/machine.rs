@@ -1,6 +1,6 @@
 //! What a rank must find out about its machine: which address to use, its name, and its descriptor limit.
 
-use crate::bootstrap::interfaces;
+use crate::bootstrap::{OWN_NAME, interfaces};
 use crate::error::Error;
 use crate::os::close_on_fork;
 use coscatter_base::HostName;
@@ -14,8 +14,6 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// What Debian and its kin make a machine's own name resolve to. Other machines see its real address.
-const OWN_NAME: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1));
 /// An address reserved for documentation, which only the default route leads to. Nothing is sent to it.
 const FAR_AWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(203, 0, 113, 1));
 const MOST_PLACES: u64 = 256;
@@ -44,8 +42,8 @@ pub(super) fn choose_address(interface: Option<&str>, seeds: &[SocketAddr]) -> R
             Error::bad_setting("COSCATTER_SEEDS", problem)
         });
     }
-    let outward = || route_to(FAR_AWAY).or_else(first_outward_address);
-    let chosen = if near.contains(&OWN_NAME) { outward() } else { near.into_iter().find_map(route_to) };
+    let chosen =
+        if near.contains(&OWN_NAME) { address_of_own_name()? } else { near.into_iter().find_map(route_to) };
     Ok(chosen.unwrap_or(Ipv4Addr::LOCALHOST.into()))
 }
 
@@ -58,9 +56,26 @@ fn route_to(target: IpAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.ip())
 }
 
-fn first_outward_address() -> Option<IpAddr> {
-    let all = if_addrs::get_if_addrs().ok()?;
-    all.iter().map(if_addrs::Interface::ip).find(|ip| ip.is_ipv4() && !ip.is_loopback())
+/// Where other machines find a name that leads to the loopback here: on the default route, or at the only address.
+fn address_of_own_name() -> Result<Option<IpAddr>, Error> {
+    let (all, routed) = (outward_addresses(), route_to(FAR_AWAY));
+    if all.len() > 1 {
+        let doubt = format!(
+            "the seed's name is a loopback address here, and other machines may find it at any of {all:?}"
+        );
+        let Some(routed) = routed else {
+            let problem = format!("is needed, since {doubt}; or give the seed by its address");
+            return Err(Error::bad_setting("COSCATTER_INTERFACE", problem));
+        };
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| tracing::warn!("{doubt}; unless that is {routed}, set COSCATTER_INTERFACE"));
+    }
+    Ok(routed.or(all.first().copied()))
+}
+
+fn outward_addresses() -> Vec<IpAddr> {
+    let all = if_addrs::get_if_addrs().unwrap_or_default();
+    all.iter().map(if_addrs::Interface::ip).filter(|ip| ip.is_ipv4() && !ip.is_loopback()).collect()
 }
 
 /// Equal for two ranks only if they share a kernel, the names of local sockets, a user, and a link.
@@ -234,7 +249,8 @@ mod tests {
     fn a_seed_that_is_the_machines_own_name_does_not_confine_a_rank_to_loopback() {
         let chosen = |seed: &str| choose_address(None, &[seed.parse().unwrap()]).unwrap();
         assert_eq!(chosen("127.0.0.1:7000"), Ipv4Addr::LOCALHOST);
-        assert_eq!(chosen("127.0.1.1:7000").is_loopback(), first_outward_address().is_none());
+        let own = choose_address(None, &[SocketAddr::new(OWN_NAME, 7000)]);
+        assert_eq!(own.is_ok_and(|it| it.is_loopback()), outward_addresses().is_empty());
     }
 
     #[test]

@@ -100,6 +100,16 @@ impl Config {
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)
     }
+
+    /// Collective: gives what this rank has `started`, or an error on all ranks if any had one.
+    #[doc(hidden)] // For Python.
+    pub fn share_start<T>(
+        started: Result<T>,
+        size: usize,
+        allgather: impl FnMut(&[u8], &mut [u8]) -> io::Result<()>,
+    ) -> Result<T> {
+        Group { size, allgather }.share(started.as_ref().map(drop).map_err(Error::clone)).and(started)
+    }
 }
 
 struct Group<F> {

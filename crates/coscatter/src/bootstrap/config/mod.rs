@@ -105,6 +105,8 @@ pub struct Config {
     pub(crate) planted: Option<Bug>,
     /// What `job` is unless the user sets it. There is none once `COSCATTER_JOB` is set, perhaps to the default.
     default_job: Option<String>,
+    /// Stands for the command line in the world's default name, if that says nothing about the program.
+    pub(crate) inherited_command: Option<String>,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// Why the launcher's rank and size can't be trusted. A communicator has its own.
@@ -158,6 +160,7 @@ impl Default for Config {
             lost: None,
             planted: None,
             default_job: Some(job),
+            inherited_command: None,
             held_port: None,
             unknown_place: None,
             not_alone: None,
@@ -252,6 +255,12 @@ impl Config {
     #[doc(hidden)] // For Python.
     pub fn set_default_job(&mut self, name: String) {
         (self.job, self.default_job) = (name.clone(), Some(name));
+    }
+
+    /// Names the world after the command of the process that has spawned this one, unless that is empty.
+    #[doc(hidden)] // For Python.
+    pub fn set_inherited_command(&mut self, command: String) {
+        self.inherited_command = Some(command).filter(|it| !it.is_empty());
     }
 
     /// The job's name, if the user has chosen it.

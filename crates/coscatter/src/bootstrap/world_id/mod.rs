@@ -48,6 +48,7 @@ pub(crate) struct Joining {
 
 impl Joining {
     /// Counts the call, and uses up its id. Call it before anything can fail on this rank alone.
+    #[inline(never)] // Its hashers are large, and the caller's stack may be small.
     pub fn begin(config: &Config) -> Result<Joining> {
         let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
         let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
@@ -149,7 +150,8 @@ fn name(config: &Config, script: Option<&Script>) -> u64 {
         return lasting_digest(&[world.into()], &[None]);
     }
     let [folder, store] = script.map(Script::changes).unwrap_or_default();
-    let words = Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command()));
+    let command = config.inherited_command.as_ref().map_or_else(command, |it| vec![it.into()]);
+    let words = Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command));
     lasting_digest(&words, &[subfolder(config), folder, store])
 }
 

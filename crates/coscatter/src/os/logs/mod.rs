@@ -54,10 +54,14 @@ pub(crate) struct Logs {
 impl Logs {
     /// Makes a relay, on a thread of the program's. That may wait for its own subscriber, if it has one, and so keeps it.
     pub fn enter(rank: usize, level: LevelFilter) -> Result<Logs> {
-        let theirs = programs_subscriber();
-        let ours = Dispatch::new(Relay { level, at_join: theirs.clone(), writer: Writer::new(rank)? });
-        let scope = theirs.is_none().then(|| dispatcher::set_default(&ours));
-        Ok(Logs { ours, scope, hidden_before: hide(None), flushes: true })
+        let relay = Relay { level, at_join: programs_subscriber(), writer: Writer::new(rank)? };
+        Ok(Logs::enter_again(Dispatch::new(relay)))
+    }
+
+    /// The same with the relay that [`Logs::enter`] has made.
+    pub fn enter_again(ours: Dispatch) -> Logs {
+        let scope = programs_subscriber().is_none().then(|| dispatcher::set_default(&ours));
+        Logs { ours, scope, hidden_before: hide(None), flushes: true }
     }
 
     /// The relay, for [`Logs::share`].
