@@ -6,4 +6,4 @@
 
 **Fix.** A host is missed when all its old processes are. Its ranks that have no successor after a timeout are given away. A launcher that still has its store [starts them itself](bug-spare-prints-useless-resume.md).
 
-**Test.** `test_a_rank_whose_absorber_has_been_replaced_is_absorbed_again` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_rank_whose_absorber_has_been_replaced_is_absorbed_again` in `bindings/tests/test_moves_returns.py`, which fails on 0.2.0.

@@ -6,4 +6,4 @@
 
 **Fix.** [A move names processes](moves.md). Only the command keeps a drain alive, and only the takers a lease. A rank warns of a round that a drain holds.
 
-**Test.** `test_a_drain_that_only_the_leader_has_heard_of_is_called_off` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drain_that_only_the_leader_has_heard_of_is_called_off` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

@@ -6,6 +6,6 @@
 
 **Fix.** A holder whose copy may become the last reads its files back before it vouches, for any move. Damage is then repaired while the other holder still runs. The drain exits with 0 only once all ranks have caught up with no loss.
 
-**Test.** `test_a_drain_has_a_damaged_copy_repaired_before_it_gives_up_the_good_one` and `test_a_drain_succeeds_only_once_its_host_can_be_switched_off` in `bindings/tests/test_moves.py`. Both fail on 0.2.0.
+**Test.** `test_a_drain_has_a_damaged_copy_repaired_before_it_gives_up_the_good_one` and `test_a_drain_succeeds_only_once_its_host_can_be_switched_off` in `bindings/tests/test_moves_drains.py`. Both fail on 0.2.0, the first in three of four runs. The pass, on a busy machine, was not traced.
 
 **Cost.** Every move waits for one local reading of those holders' stores.

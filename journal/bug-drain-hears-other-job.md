@@ -6,4 +6,4 @@
 
 **Fix.** `drain` and `status` ask which job is meant, unless the seeds say so. A drain hears one history, and no reply of an older epoch.
 
-**Test.** `test_a_drain_asks_which_of_two_jobs_with_its_key_is_meant` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drain_asks_which_of_two_jobs_with_its_key_is_meant` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

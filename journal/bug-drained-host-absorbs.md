@@ -6,4 +6,4 @@
 
 **Fix.** It names a process, which must be on the roster. A host that waits for its own drain takes no share of another.
 
-**Test.** `test_a_drained_host_absorbs_nothing_while_its_old_processes_linger` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drained_host_absorbs_nothing_while_its_old_processes_linger` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

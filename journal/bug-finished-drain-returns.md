@@ -6,4 +6,4 @@
 
 **Fix.** [A move names processes](moves.md), whose names never recur.
 
-**Test.** `test_a_finished_drain_does_not_come_back_with_its_host` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_finished_drain_does_not_come_back_with_its_host` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

@@ -6,6 +6,6 @@
 
 **Fix.** The launcher stays until an epoch has the successor. If the voters miss the rank and have no lease for it, the launcher starts it again on its store.
 
-**Test.** `test_a_drained_host_takes_its_ranks_back_if_the_holder_of_its_copies_dies_meanwhile` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drained_host_takes_its_ranks_back_if_the_holder_of_its_copies_dies_meanwhile` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.
 
 **Cost.** The job first waits for the lease to run out, which takes the timeout and 5 s.

@@ -6,4 +6,4 @@
 
 **Fix.** [A move names processes](moves.md), with all shares under one lease. A voter answers no roll that has only some of them.
 
-**Test.** `test_a_drained_host_stays_whole_if_only_one_of_two_absorbers_can_start_its_share` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drained_host_stays_whole_if_only_one_of_two_absorbers_can_start_its_share` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

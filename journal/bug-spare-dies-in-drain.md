@@ -6,6 +6,6 @@
 
 **Fix.** The same: the old launcher takes the rank back.
 
-**Test.** `test_a_drained_host_takes_back_a_rank_whose_spare_has_died_before_it_joined` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_drained_host_takes_back_a_rank_whose_spare_has_died_before_it_joined` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.
 
 **Not chosen.** Keeping the dead ranks of a lapsed lease vacant helps only if there is another spare.

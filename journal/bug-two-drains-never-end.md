@@ -6,4 +6,4 @@
 
 **Fix.** [A move names processes](moves.md), and no lease extends a drain.
 
-**Test.** `test_a_rank_that_is_drained_back_to_its_first_store_stays_there` in `bindings/tests/test_moves.py`, which fails on 0.2.0.
+**Test.** `test_a_rank_that_is_drained_back_to_its_first_store_stays_there` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.

@@ -45,3 +45,12 @@ def test_the_job_ends_once_no_spare_is_left_for_a_lost_rank():
         while is_there; do sleep 0.1; done"""
     on_slurm("bash", "-c", SHELL + story, nodes=4)
     assert open("out").read().count("longer than --max-absence") == 2
+
+
+@pytest.mark.xfail(reason="srun gives the worst exit code of any node, also of one that was replaced")
+def test_a_job_that_finishes_after_a_takeover_is_recorded_as_completed():
+    story = f"""
+        (until grep -q step events; do sleep 0.1; done; kill $(cat supervisor-node2)
+        until_step_on node4; touch finish) &
+        SPARES=1 sbatch --wait -o out --nodes=4 {SCRIPT}"""
+    on_slurm("bash", "-c", SHELL + story, nodes=4)

@@ -1,0 +1,134 @@
+"""After ranks have moved, machines run the commands that they had."""
+
+import itertools
+import os
+import signal
+import subprocess
+
+import pytest
+from machines import Machines
+from tools import leave_out, need, run
+
+TIMEOUT = {"COSCATTER_TIMEOUT": "5s"}
+ADDRESSES = {name: f"198.18.0.{at + 1}" for at, name in enumerate(["m0", "m1", "m2", "s0"])}
+
+
+@pytest.fixture
+def job(tmp_path):
+    with Machines(tmp_path) as machines:
+        yield machines
+
+
+def test_a_host_that_returns_after_its_ranks_were_absorbed_loses_no_block(job):
+    # Its two ranks have become each other's partners, and their blocks take a while to fetch.
+    job.environment["ITEMS"] = "2000000"
+    job.start([2, 2, 2], "--absorb", "--max-restarts=3")
+    job.kill("m0")
+    assert sorted(job.goes_on()[:2]) == ["m1", "m2"]
+    job.boot(0)
+    job.goes_on(lambda hosts: hosts.count("m0") == 2)
+    job.finish()
+
+
+def test_a_rank_whose_absorber_has_been_replaced_is_absorbed_again(job):
+    job.environment |= TIMEOUT
+    job.start([3, 2, 2, 2, 2], "--absorb")
+    job.kill("m4")
+    absorber = job.goes_on()[-1]
+    job.kill(absorber)
+    (job.folder / absorber).rename(job.folder / "broken")
+    job.boot(int(absorber[1]))
+    job.finish()
+
+
+def test_an_absorber_with_half_of_the_voters_starts_its_share_again_after_a_reboot(job):
+    job.start([2] * 3, "--absorb")
+    job.kill("m2")
+    hosts = job.goes_on()
+    job.kill("m1")
+    job.boot(1)
+    assert job.goes_on() == hosts
+    job.finish()
+
+
+@pytest.mark.parametrize("options", [[], ["--absorb"]], ids=["spare", "absorbers"])
+def test_the_printed_commands_resume_a_job_that_has_lost_a_host(job, options):
+    job.start([2] * 3, *options, store=None)
+    if not options:
+        job.spare("s0")
+    job.kill("m2")
+    hosts = job.goes_on()
+    for name in set(hosts):
+        job.commands[name].terminate()
+    for name in set(hosts):
+        job.code(name)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    for name in set(hosts):
+        job.spawn(name, "sh", "-c", job.said(name).splitlines()[-1])
+    assert job.goes_on() == hosts and job.events("step")[seen]["round"] > last
+    job.finish()
+
+
+@pytest.fixture
+def launch(job):
+    """Starts machines that have addresses of their own. The only seed is on the first."""
+    need("ip", "nsenter")
+    if subprocess.run(["unshare", "--net", "true"], check=False).returncode:
+        leave_out("needs network namespaces")
+    add = "".join(f"ip address add {it}/32 dev lo; " for it in ADDRESSES.values())
+    job.spawn("net", "unshare", "--net", "sh", "-ec", f"ip link set lo up; {add} echo ready; exec sleep 1h")
+    job.hear("net", "ready")
+    job.enter, job.sizes, job.store = ["nsenter", "-n", f"-t{job.commands['net'].pid}"], [2] * 3, "{}"
+    job.environment["COSCATTER_SEEDS"] = f"{ADDRESSES['m0']}:7000"
+
+    def launch(*names, options=()):
+        for name in names:
+            place = "--spare" if name == "s0" else f"--first-rank={2 * int(name[1])}"
+            job.launch(name, place, *options, "--max-restarts=1", f"--interface={ADDRESSES[name]}")
+
+    return launch
+
+
+def test_a_host_with_the_only_seed_that_returns_after_it_was_absorbed_loses_no_block(job, launch):
+    job.environment["ITEMS"] = "2000000"
+    launch("m0", "m1", "m2", options=["--absorb"])
+    job.goes_on()
+    job.kill("m0")
+    run(*job.enter, "ip", "address", "del", f"{ADDRESSES['m0']}/32", "dev", "lo")
+    job.goes_on()
+    run(*job.enter, "ip", "address", "add", f"{ADDRESSES['m0']}/32", "dev", "lo")
+    launch("m0", options=["--absorb"])
+    job.goes_on(lambda hosts: hosts.count("m0") == 2 or job.commands["m0"].poll() is not None)
+    job.finish()
+
+
+def test_a_host_that_returns_at_once_and_joins_only_after_its_absorbers_loses_no_block(job):
+    job.environment["ITEMS"] = "2000000"
+    job.start([2] * 3, "--absorb")
+    job.kill("m0")
+    hold = job.touch("hold-m0")
+    job.boot(0)
+    assert sorted(job.goes_on()[:2]) == ["m1", "m2"]
+    hold.unlink()
+    job.goes_on(lambda hosts: hosts.count("m0") == 2 or job.commands["m0"].poll() is not None)
+    job.finish()
+
+
+@pytest.mark.parametrize("restarted", ["ranks", "launchers"])
+def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, launch, restarted):
+    launch(*ADDRESSES)
+    job.hear("s0", "has met the job")
+    job.goes_on()
+    job.kill("m0")
+    run(*job.enter, "ip", "address", "del", f"{ADDRESSES['m0']}/32", "dev", "lo")
+    hosts = job.goes_on()
+    if restarted == "ranks":
+        pids = [job.events("start", rank=rank)[-1]["pid"] for rank in range(6)]
+        for number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], pids):
+            os.kill(pid, number)
+    else:
+        job.wait(lambda: len(list(job.folder.glob("*/launcher-*"))) == 3, "the launchers have noted the move")
+        job.kill(*set(hosts))
+        launch(*set(hosts))
+    assert job.goes_on() == hosts
+    job.finish()
