@@ -3,7 +3,7 @@
 **Found by** the check of how jobs start.
 
 **How it shows.** Cases have no names and the same arguments. One rank passes over the first, dies before that join, or has its threads take turns in another order.
-Its first join then meets the others' first: 11 for 2. Each later join is refused, so such a program never completes a run, with or without the fault.
+Its first join then meets the others' first: 11 for 2. Each later join is refused, so such a program gets an error in every run, with or without the fault.
 
 **Cause.** Each rank makes one join with the same name. That is just what the ranks of one case do whose inputs differ.
 

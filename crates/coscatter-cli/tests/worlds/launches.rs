@@ -157,14 +157,11 @@ fn a_process_that_a_rank_has_left_in_the_background_does_not_take_its_place() {
 
 #[test]
 fn a_ranks_other_worlds_tell_its_launcher_nothing() {
-    let (home, text) =
-        (tempdir().unwrap(), format!("{TOOL}; echo list: $(cat $SUPERSEDED_COSCATTER_RANKS || echo none)."));
-    let ended = Job::start(&mut script("-n 2", home.path(), "", &text)).wait();
-    assert_eq!(
-        (results(&ended), ended.stdout.matches("list: .").count()),
-        (vec!["5 right"; 2], 2),
-        "{ended:?}"
-    );
+    let count =
+        format!("echo case: $(grep -cm1 Joined \"${}\") joined", coscatter::observe::Logbook::VARIABLE);
+    let text = format!("[ $RANK = 1 ] && only 1; ({TOOL}); {count}; case_ 1; {count}");
+    let ended = Job::start(&mut script("-n 2 --max-restarts 1", tempdir().unwrap().path(), "", &text)).wait();
+    assert_eq!(results(&ended), ["5 right", "0 joined", "1 right", "1 joined"], "{ended:?}");
 }
 
 /// See journal/bug-ranks-that-never-meet.md.
