@@ -132,3 +132,22 @@ def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, launch,
         launch(*set(hosts))
     assert job.goes_on() == hosts
     job.finish()
+
+
+def test_a_returning_host_waits_for_an_absorber_that_is_paused_with_the_last_copies(job):
+    job.environment["COSCATTER_TIMEOUT"] = "3s"
+    job.start([2] * 5, "--absorb")
+    job.kill("m4")
+    holder = job.goes_on()[9]
+    hold = job.touch("hold-m4")
+    job.boot(4)
+    job.hear("m4", "moving rank 8")
+    job.signal(holder, signal.SIGSTOP)
+    job.wait(
+        lambda: job.events("start", host="m4", rank=9)[1:] or "no other holder" in job.said("m4"), "a verdict"
+    )
+    assert len(job.events("start", host="m4", rank=9)) == 1
+    job.signal(holder, signal.SIGCONT)
+    hold.unlink()
+    job.goes_on(lambda hosts: hosts.count("m4") == 2)
+    job.finish()

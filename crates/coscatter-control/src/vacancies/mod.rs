@@ -85,15 +85,28 @@ fn is_called_for(mail: &mut Mail, settings: &Settings, roster: &Roster, planned:
     planned.ranks().all(|rank| vacant.contains(&rank))
 }
 
-/// Those of the `wanted` ranks that no other machine runs. A rank leaves it to a living leader to say who is missed.
-fn free_ranks(mail: &mut Mail, coordinator: &Coordinator, wanted: &[(Rank, String)]) -> Vec<Rank> {
+/// Those of the `wanted` ranks that need no lease: the ones that have not left that host, or all if none of the others answers.
+///
+/// A return that has begun goes on by leases, or it would give up a holder that is only paused. A rank leaves it to a living
+/// leader to say who is missed.
+fn free_ranks(
+    mail: &mut Mail,
+    coordinator: &Coordinator,
+    offer: &Offer,
+    wanted: &[(Rank, String)],
+) -> Vec<Rank> {
+    let members = coordinator.roster.member_infos();
+    let (mut free, elsewhere): (Vec<_>, Vec<_>) = wanted
+        .iter()
+        .partition(|(rank, host)| members.get(rank.index()).is_none_or(|it| it.host.name == *host));
+    let has_begun =
+        wanted.len() < offer.room as usize || !offer.taken.is_empty() || !offer.given_back.is_empty();
     let may_judge =
         coordinator.leader().is_none_or(|it| it == mail.me || mail.channels.suspects().contains(&it));
-    let is_free = |(rank, host): &&(Rank, String)| {
-        let member = coordinator.roster.member_infos().get(rank.index());
-        member.is_none_or(|it| it.host.name == *host || (may_judge && is_given_up(mail, *rank)))
-    };
-    wanted.iter().filter(is_free).map(|it| it.0).collect()
+    if may_judge && !has_begun && elsewhere.iter().filter(|it| !is_given_up(mail, it.0)).count() == 0 {
+        free.extend(elsewhere);
+    }
+    free.into_iter().map(|it| it.0).collect()
 }
 
 impl Vacancies {
@@ -132,7 +145,7 @@ impl Vacancies {
                 self.answer_drain(mail, coordinator, offer.taker, has_loss)
             }
             Purpose::Return(wanted)
-                if let free = free_ranks(mail, coordinator, wanted)
+                if let free = free_ranks(mail, coordinator, offer, wanted)
                     && !free.is_empty() =>
             {
                 Verdict::Free(free)
