@@ -157,6 +157,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 
 | page | question |
 |---|---|
+| [bugs-since-0.2](bugs-since-0.2.md) | Which bugs did release 0.2 have, and what have their fixes cost? |
 | [resize-model](resize-model.md) | By what rule may a job resume on another number of ranks? |
 | [resizing](resizing.md) | How does a job take in the stores and blocks of ranks that it no longer has? |
 | [two-halves](two-halves.md) | Can any rule keep a start on empty stores from going on beside a resized part? |
