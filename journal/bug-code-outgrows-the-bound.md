@@ -1,0 +1,12 @@
+# The fixes' own code broke the memory bound
+
+**Found by** `test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code`, before any release had it.
+
+**How it showed.** With the least budgets, ranks were up to 141 KiB over their bound.
+
+**Cause.** The library's text had grown from 12.6 to 13.4 MB, by `size`, and its pages count.
+
+**Fix.** A release compiles each crate as one unit, which gives 11.8 MB. In three runs at each of the two budgets, the fullest rank was then
+at least 1,423 KiB under the bound, where that of 0.2.0 is 619. The bound is unchanged.
+
+**Cost.** One unit was once dropped because it doubled the time to install. That was not timed again.
