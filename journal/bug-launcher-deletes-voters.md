@@ -8,6 +8,6 @@
 
 **Fix.** The saved state counts too: one that knows a commit, one that has promised a later epoch than the first and has stored none yet, and one that cannot be read.
 
-**Test.** `a_launcher_keeps_the_stores_of_a_grown_job_that_vote_and_hold_no_block_yet`. It was written with the fix; the failure before it was seen with real launchers only.
+**Test.** `a_launcher_keeps_the_stores_of_a_grown_job_that_vote_and_hold_no_block_yet`.
 
 **Cost.** A job that has committed only gathers, and has not closed, now leaves its default store behind too.

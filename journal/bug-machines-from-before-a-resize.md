@@ -10,3 +10,5 @@
 **Cost.** A start with the wrong number of ranks is refused once all have met, and no longer at once.
 
 **Guessed wrongly.** The first version let only a process without a working log give way, and the check's script still failed. Dropping that condition did not help: it was the launcher that stayed, waiting to hear of the successors from a job of its own size. It now ends too. Only that script shows this last part.
+
+The first row's two tests were not run without the fix.

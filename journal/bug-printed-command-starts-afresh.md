@@ -8,4 +8,4 @@
 
 **Fix.** It refuses unless the folder holds what made it print the command. The error says how to start those ranks on empty stores.
 
-**Test.** `the_printed_command_begins_no_job_once_its_folder_has_been_cleared`. It was written with the fix; the failure before it was seen with the check's own script. Two older tests imitated a printed command on an empty folder, and now set that folder up otherwise.
+**Test.** `the_printed_command_begins_no_job_once_its_folder_has_been_cleared`. Two older tests imitated a printed command on an empty folder, and now set that folder up otherwise.

@@ -10,3 +10,5 @@
 
 **Cost.** A new stored job makes one more trip along the tree, unless each rank's folder lies alone. In a shared folder each host then reads every rank's folder once, which was not timed on a network file system.
 The leftovers of another run under the same name must be moved away before a machine that has them is added.
+
+**The fix broke** a resized launch of several cases, whose later ones are new. The recheck found that. Only a launch's first world must now resume: `a_later_world_of_a_resized_launch_may_be_a_new_one`.

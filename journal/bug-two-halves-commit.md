@@ -20,3 +20,5 @@ The rule broke one thing, which seed 51 of `--fault-mix moves --checkpoints` sho
 **Guessed wrongly.** That the half with the first voter should win. It would need an operator for one host of three.
 
 The first version added a step and four bytes to every job's first start. That dealt the simulator's fixed seeds afresh, and nine scenes failed, none for the rule. In one a death was heard after 1.038 s, where 1 s is promised. A new job's messages now have their old lengths.
+
+Seed 4879 of `--checkpoints` stopped as *no majority*, which no declaration lifts. Old disks lacked the promise of a named successor, and were not listed as missing. Now they are.

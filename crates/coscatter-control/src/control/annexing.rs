@@ -61,8 +61,9 @@ impl Attempt {
 }
 
 impl Control {
-    /// Lets the job resume with another number of ranks.
-    pub fn allow_resize(&mut self) {
+    /// Lets the job resume with another number of ranks. It must then resume, unless it `may_begin`.
+    pub fn allow_resize(&mut self, may_begin: bool) {
+        self.may_begin = may_begin;
         self.directory.may_resize = self.settings.job_config.durability == Durability::Stored;
     }
 

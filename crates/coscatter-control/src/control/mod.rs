@@ -101,6 +101,7 @@ pub struct Control {
     parting_yes: Option<(EpochId, Round)>,
     successors: Vec<(EpochId, Quorum)>,
     declared: Vec<LostStores>,
+    may_begin: bool,
     names_store: bool,
     /// The last ballot heard, and its attempt while that is under way.
     ballot: Ballot,
@@ -169,6 +170,7 @@ impl Control {
             parting_yes: members.as_ref().and_then(|it| it.parting_yes),
             successors: members.map(|it| it.successors).unwrap_or_default(),
             declared: Vec::new(),
+            may_begin: false,
             names_store: false,
             ballot: Ballot::default(),
             attempt: None,

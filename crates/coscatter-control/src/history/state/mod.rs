@@ -160,6 +160,8 @@ impl Memory {
 enum Permission {
     /// `COSCATTER_RESIZE`.
     Resize,
+    /// The same, in a later world of the launch, which need not have anything to resume.
+    Begin,
     /// `COSCATTER_LOST`.
     DoWithout(LostStores),
 }

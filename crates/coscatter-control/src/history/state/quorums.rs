@@ -50,6 +50,16 @@ impl RecoveryState {
         self
     }
 
+    /// The voters of the epoch to which this log has handed over, if it has.
+    fn successor(&self, memory: &Memory) -> Option<&Quorum> {
+        let named = memory.tail.commit_state.successor().or(memory.heard.successor())?;
+        self.branches
+            .iter()
+            .flat_map(|it| &it.successors)
+            .find(|(id, _)| *id == named)
+            .map(|(_, quorum)| quorum)
+    }
+
     /// The quorums that it takes to go on from `old`, each with those of its stores that these `holders` have.
     fn quorums(&self, old: &Epoch, memory: &Memory, holders: &[MemberInfo]) -> Vec<(Quorum, Vec<u64>)> {
         let among = |quorum: Quorum, ranks: Vec<Rank>| {
@@ -62,10 +72,8 @@ impl RecoveryState {
         let promised = |quorum: &Quorum| among(quorum.clone(), originals(quorum.number));
         let (lost, mut voters) = (self.lost_voters(old, memory, holders), originals(0));
         voters.retain(|&it| old.has_voter(it) && !lost.contains(&it));
-        let named = memory.tail.commit_state.successor().or(memory.heard.successor());
-        let successor = self.branches.iter().flat_map(|it| &it.successors).find(|(id, _)| Some(*id) == named);
         let all = old.joint.iter().map(promised).chain([among(old.quorum(), voters)]);
-        all.chain(successor.map(|(_, quorum)| promised(quorum))).collect()
+        all.chain(self.successor(memory).map(promised)).collect()
     }
 
     /// Fails unless a resize has most stores of each of those quorums. No declaration helps it.
@@ -122,8 +130,15 @@ impl RecoveryState {
     /// The ranks that do not have the very stores which they had in the last epoch, if there are any.
     fn missing_stores(&self, holders: &[MemberInfo]) -> Option<LostStores> {
         let (old, branch) = self.choose()?;
-        // A process that runs may not have heard yet of an epoch that it has promised.
-        let is_current = |it: &Account| it.has(old) || (it.running.is_some() && it.may_have_founded(old));
+        // A store may have promised that epoch, and not yet have stored it.
+        let has_parent = |it: &Account| {
+            it.epoch.zip(old.ancestors.first()).is_some_and(|((.., id), parent)| id == parent.id)
+        };
+        let is_member = |it: &Account| it.running.is_some() || it.promised == old.number || has_parent(it);
+        let least = self.successor(&branch.memory).map_or(0, |it| it.number);
+        let is_current = |it: &Account| {
+            it.promised >= least && (it.has(old) || (it.may_have_founded(old) && is_member(it)))
+        };
         let others = self.ranks(|it| !is_current(it) || it.origin.fence == Fence::Copied);
         let all = others.into_iter().chain(self.lost_voters(old, &branch.memory, holders));
         let ranks = Vec::from_iter(BTreeSet::from_iter(all.filter(|rank| rank.0 < old.size)));

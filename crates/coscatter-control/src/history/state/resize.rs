@@ -13,6 +13,12 @@ impl RecoveryState {
         self
     }
 
+    /// The recovery state of a rank that may begin a new job though it may resize, or not.
+    pub fn beginning(mut self, may_begin: bool) -> RecoveryState {
+        self.permissions.extend(may_begin.then_some(Permission::Begin));
+        self
+    }
+
     /// The recovery state of the annexed `store`, which is counted as the rank `stand_in`, beyond the job's size.
     pub fn annexed(self, stand_in: Rank, store: u64) -> RecoveryState {
         RecoveryState { annexed: vec![(stand_in, store)], ..self }
@@ -63,7 +69,7 @@ impl RecoveryState {
         let (all, holders) =
             regrouped.as_deref().map_or((self, member_infos), |(all, holders)| (all, holders));
         let Some((old, branch)) = all.choose() else {
-            return match self.may_resize() {
+            return match self.may_resize() && !self.permissions.contains(&Permission::Begin) {
                 true => Err(Stop::NothingToResume),
                 false => all.adopt_in_place(job_config, holders, next, trusting),
             };

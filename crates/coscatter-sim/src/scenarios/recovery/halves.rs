@@ -98,7 +98,7 @@ fn a_log_that_has_handed_over_is_not_adopted_without_most_voters_of_its_successo
     trial.step_until(|job| names_successor(&job.processes[2].disk.image));
     // Rank 0 and the new rank 1 may have begun that epoch, and are most of its voters.
     let stores = [empty(1), trial.job.processes[1].disk.image.clone(), trial.power_off().remove(2)];
-    missing(Some(trial.refuse(&stores)), &[0]);
+    missing(Some(trial.refuse(&stores)), &[0, 1]);
 }
 
 #[test]
@@ -142,4 +142,37 @@ fn a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing() {
 #[should_panic(expected = "the holder has been ousted")]
 fn known_issue_a_start_that_stops_for_missing_stores_has_already_ousted_the_process_that_has_them() {
     assert!(start_beside_the_last_holder().0.stop_of(1).is_none(), "the holder has been ousted");
+}
+
+/// The stores of a job that keeps a round, of which it has given up rank 1's block.
+fn after_a_declared_loss() -> (Trial, Vec<Image>) {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0).declaring_every_loss();
+    (1..3).for_each(|pid| trial.job.kill(pid));
+    (1..3).for_each(|rank| _ = trial.start_afresh(rank, rank as usize));
+    trial.pass(ms(5000));
+    trial.job.declares_every_loss = false;
+    let stores = trial.power_off();
+    (trial, stores)
+}
+
+#[test]
+fn a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_up_before() {
+    for moment in 0..60 {
+        let (mut trial, stores) = after_a_declared_loss();
+        let first = trial.start_all_on(&stores)[0];
+        trial.step_until(|job| job.processes[first].disk.image.saved != stores[0].saved);
+        trial.pass_time(us(100) * moment).unwrap();
+        let stores = trial.power_off();
+        trial.pass(ms(2000));
+        trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
+    }
+}
+
+#[test]
+#[should_panic(expected = "StoresMissing")]
+fn known_issue_a_whole_start_that_replaces_one_host_needs_a_declaration_while_an_earlier_loss_is_kept() {
+    let (mut trial, mut stores) = after_a_declared_loss();
+    stores[4] = empty(1);
+    trial.job.lose_disk(Rank(4), false);
+    trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
 }

@@ -37,6 +37,8 @@ pub(crate) struct Joining {
     pub id: WorldId,
     /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
     pub is_one_of_several: bool,
+    /// The rank has come to another world earlier in a launch that resizes. So this one may be new.
+    pub follows_another: bool,
     /// See [`LaunchCommand::digest`](coscatter_base::LaunchCommand::digest).
     pub command: Option<u64>,
     pub applicant: Applicant,
@@ -67,6 +69,8 @@ impl Joining {
         }
         let id = &mut joining.id;
         (id.name, joining.is_one_of_several) = (keyed(&name), !counted.is_first);
+        joining.follows_another =
+            config.resize && config.restarts == 0 && (!counted.is_first || used::has_any(script.as_ref()));
         let Some(start) = &config.start else { return Ok(joining) };
         if start.is_anonymous && config.world.is_none() {
             let problem = format!(

@@ -22,8 +22,7 @@ const FOLDER: &str = "/dev/shm";
 ///
 /// A process's later ids need no record: one that follows it would be refused the first.
 pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: bool) -> Result<Option<bool>> {
-    let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone());
-    let ours = format!("{}{pid}-{}-", prefix(), started_at(&pid).unwrap_or_default());
+    let ours = own_prefix(script);
     let [refusal, record] = [name, id].map(|it| Path::new(FOLDER).join(format!("{ours}{it:016x}")));
     let create = |file: &Path| mknodat(CWD, file, FileType::RegularFile, Mode::empty(), 0);
     // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
@@ -52,6 +51,17 @@ pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: b
             Err(Error::from_io(doing, error))
         }
     }
+}
+
+/// Whether an earlier process of this rank's script has used an id.
+pub(super) fn has_any(script: Option<&Script>) -> bool {
+    let ours = own_prefix(script);
+    names().any(|name| name.starts_with(&ours))
+}
+
+fn own_prefix(script: Option<&Script>) -> String {
+    let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone());
+    format!("{}{pid}-{}-", prefix(), started_at(&pid).unwrap_or_default())
 }
 
 /// Fails if a living process has `id`, as the rank has whose daemon or background job this is. The id is the name of a

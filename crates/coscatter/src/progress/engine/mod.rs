@@ -89,7 +89,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             Default::default(),
         )
     };
-    let Joining { id: world, is_one_of_several, command, .. } = *joining;
+    let Joining { id: world, is_one_of_several, follows_another, command, .. } = *joining;
     let command =
         command.map(|digest| coscatter_base::LaunchCommand { digest, has_history: !found.blocks.is_empty() });
     let observer = Observer::new(config, &key)?;
@@ -123,7 +123,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             node.set_command(command);
             node.set_names_store(is_stored && names_store);
             if may_resize {
-                node.allow_resize();
+                node.allow_resize(follows_another);
             }
             lost.into_iter().for_each(|stores| node.declare_lost(stores));
             beside.into_iter().for_each(|it| node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(it))));
