@@ -6,7 +6,7 @@
 
 **Cause.** `__exit__` formatted the block's exception, which runs handlers and drops what they raise. It then raised any error but bad input in that exception's place.
 
-**Fix.** What a handler raises during the formatting is raised, for a callback's exception too. The block's exception always goes on, and any other failure waits for the next call.
+**Fix.** What a handler raises during the formatting is raised, for a callback's exception too. An exception that ended an `add` goes on. [A first fix](bug-exception-hides-a-failure.md) let every exception go on.
 
 **Cost.** None.
 

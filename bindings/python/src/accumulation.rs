@@ -27,7 +27,7 @@ trait Open: Send {
     /// A complaint about the arguments, or else what the library said.
     fn add(&mut self, cells: Argument, values: Argument) -> PyResult<PyResult<()>>;
     fn refuse(&mut self, why: &str) -> coscatter::Error;
-    fn refuse_unheard(&mut self, why: &str);
+    fn refuse_foreseen(&mut self, why: &str) -> coscatter::Result<()>;
     fn finish(self: Box<Self>) -> coscatter::Result<Scattered>;
 }
 
@@ -48,8 +48,8 @@ impl<T: Value> Open for Typed<T> {
         self.writes.refuse(why)
     }
 
-    fn refuse_unheard(&mut self, why: &str) {
-        self.writes.refuse_unheard(why);
+    fn refuse_foreseen(&mut self, why: &str) -> coscatter::Result<()> {
+        self.writes.refuse_foreseen(why)
     }
 
     fn finish(mut self: Box<Self>) -> coscatter::Result<Scattered> {
@@ -134,6 +134,6 @@ impl Accumulation {
         };
         let py = kind.py();
         let why = describe(py, || error.repr())?;
-        waiting::until_interrupted(py, || open.refuse_unheard(&why)).1.map_or(Ok(()), Err)
+        waiting::blocking(py, || open.refuse_foreseen(&why))
     }
 }

@@ -87,6 +87,15 @@ def a_handlers_exception_leaves_an_accumulation_and_its_failure_comes_next(world
         world.refuse("no reason") if world.rank else world.allreduce("sum", 1)
 
 
+def an_exception_in_an_accumulation_hides_no_other_failure(world):
+    layout = Layout.blocks(2, 2)
+    world.begin(layout, "sum", [0], [1.0], tag=world.rank)
+    with pytest.raises(Cancelled) as ended, world.accumulate(layout, "sum"):
+        if world.rank == 0:
+            raise ValueError
+    assert ended.value.fault == "mismatch"
+
+
 def no_signal_is_lost_while_an_exception_fails_a_round(world):
     class Signalling(Exception):
         def __repr__(self):

@@ -179,9 +179,10 @@ impl Repair {
         before != self.opened
     }
 
-    /// Whether a block has been tried for in vain for so long.
+    /// Whether a block has been tried for in vain for so long, since a caller began to wait for it.
     pub fn has_failed_for(&self, id: BlockId, now: Time, time: Duration) -> bool {
-        let resting = self.wants.get(&id).filter(|want| want.step == Step::Resting);
+        let resting =
+            self.wants.get(&id).filter(|want| want.step == Step::Resting && self.opened.contains(&id));
         resting.and_then(|want| want.failed_at).is_some_and(|at| now >= at + time)
     }
 

@@ -96,6 +96,18 @@ fn bad_files_keep_no_caller_from_the_other_copies_even_in_a_round_or_on_a_full_d
 }
 
 #[test]
+fn a_caller_gets_the_copy_however_long_a_full_disk_has_refused_its_repair() -> Result<()> {
+    in_many_jobs(|trial, flaw| {
+        trial.spoil_files(Rank(0), Rank(0), flaw);
+        trial.job.processes[0].disk.health = Health::Full;
+        trial.job.judge.bad_disks.insert(Rank(0));
+        trial.use_all_blocks(&RANKS[1..], true)?;
+        trial.pass_time(ms(45_000))?;
+        trial.use_all_blocks(&RANKS, true)
+    })
+}
+
+#[test]
 fn callers_are_answered_when_one_copy_is_bad_and_the_holder_of_the_other_is_dead() -> Result<()> {
     in_many_jobs(|trial, flaw| {
         trial.spoil_files(Rank(0), Rank(0), flaw).into_iter().for_each(|id| trial.job.judge.losses.spoil(id));

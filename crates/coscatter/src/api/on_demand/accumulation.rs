@@ -117,14 +117,13 @@ impl<T: Element> Accumulation<T> {
         })
     }
 
-    /// Like [`refuse`](Self::refuse), for a caller whose own error stands for the bad input. Any other failure waits for its next call.
+    /// Like [`refuse`](Self::refuse), for a caller whose own error stands for the bad input. It gives any other
+    /// failure, unless an earlier call has: if that waited for the next call, it would cost this rank two.
     #[doc(hidden)] // For Python, where an exception ends the block.
-    pub fn refuse_unheard(&mut self, why: &str) {
-        if self.enter().is_ok() {
-            self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
-            let pending = self.chunk.pending(self.rank).into_iter();
-            pending.for_each(|it| it.wait_foreseeing(|fault| matches!(fault, Fault::BadInput { .. })));
-            self.state = Err(finished());
+    pub fn refuse_foreseen(&mut self, why: &str) -> Result<()> {
+        match self.state.is_ok().then(|| self.refuse(why)) {
+            Some(error) if !matches!(error.fault(), Some(Fault::BadInput { .. })) => Err(error),
+            _ => Ok(()),
         }
     }
 
