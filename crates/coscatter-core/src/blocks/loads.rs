@@ -171,10 +171,10 @@ impl Results {
             if self.shortage.is_refused() { Lack::Cannot } else { Lack::Busy }
         } else if self.block_store.is_stored(id) {
             Lack::Cannot
-        } else if self.holders.is_none()
-            || self.repair.wants(id)
-            || self.checkpoints.wants(&self.block_store, id)
-        {
+        } else if self.holders.is_none() {
+            // No epoch has admitted this process, so the rank's real store may still come back.
+            Lack::Busy
+        } else if self.repair.wants(id) || self.checkpoints.wants(&self.block_store, id) {
             Lack::Fetching
         } else if is_past && !self.commit_state.keeps(id) {
             Lack::Expired

@@ -198,3 +198,10 @@ fn a_caller_gets_its_block_from_the_copy_while_its_own_disk_cannot_load_it() {
     asker.receive((nonce, own), true);
     assert!(asker.results.block_store.block(own).is_some() && asker.seals().is_empty());
 }
+
+#[test]
+fn a_process_that_no_epoch_has_admitted_rules_out_no_block() {
+    let asker = Asker::start(1, Durability::Stored);
+    let newcomer = Results::new(&asker.settings, BlockStore::new(std::iter::empty()), Recycler::default());
+    assert!(matches!(newcomer.lack(asker.record.block(Rank(0))), Lack::Busy));
+}
