@@ -8,4 +8,4 @@
 
 **Fix.** Only failures since a caller began to wait count.
 
-**Test.** `a_caller_gets_the_copy_however_long_a_full_disk_has_refused_its_repair`.
+**Test.** `a_caller_gets_the_copy_however_long_a_full_disk_has_refused_its_repair`, which fails without the fix.
