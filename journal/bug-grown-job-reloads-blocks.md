@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. As many could stay in memory as the bound has room for.
 
-**Test.** None yet.
+**Test.** In `bindings/tests/test_open_bugs.py`, and expected to fail.

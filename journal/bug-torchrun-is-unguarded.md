@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None yet.
+**Test.** In `bindings/tests/test_open_bugs.py`, and expected to fail.
