@@ -9,4 +9,4 @@
 **Fix.** A release compiles each crate as one unit, which gives 11.8 MB. In three runs at each of the two budgets, the fullest rank was then
 at least 1,423 KiB under the bound, where that of 0.2.0 is 619. The bound is unchanged.
 
-**Cost.** One unit was once dropped because it doubled the time to install. That was not timed again.
+**Cost.** A release build of the command took 112 s on 32 cores, where 0.2.0's took 57, in one run each.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_returning_host_waits_for_an_absorber_that_is_paused_with_the_last_copies` in `bindings/tests/test_moves_returns.py`.
 
-**Not traced.** By the logs, a repair also believed a process that no epoch had admitted, when that lacked a block.
+A repair also believed a process that no epoch had admitted, which was [a bug of its own](bug-newcomers-word-loses-blocks.md).

@@ -9,4 +9,4 @@
 | The tasks of an array share a store, if each has several launchers or a plain run had it first. | Only a launcher of all ranks passes its part on, and a name without a part is kept. | Pass the task on always, and give the store to the first part that asks. |
 
 **Tests.** `test_a_loop_of_tries_does_not_give_the_second_case_the_store_of_the_first` and
-`test_the_second_task_of_an_array_is_refused_the_store_that_a_plain_run_has_made` are expected to fail. The first way has no test yet.
+`test_the_second_task_of_an_array_is_refused_the_store_that_a_plain_run_has_made` are expected to fail. So is the first way's, in `test_open_bugs.py`.

@@ -1,0 +1,176 @@
+# The bugs since 0.2, and what their fixes cost
+
+**The main job is no slower.** These are the median seconds of five stored steps of
+`bench/throttled 8x2 200 storm --writes 2e6 --cells 2e7 --steps 5`, in three runs each, in turn, on a quiet 32-core machine. The floor is 1.28 s.
+
+| build | runs |
+|---|---|
+| c0858a51, which is 0.2.0 | 1.43, 1.47, 1.39 |
+| 48f04518 | 1.39, 1.38, 1.40 |
+
+The other costs are on each bug's page, and most were not timed. The largest:
+
+- [An operator must declare stores lost](bug-two-halves-commit.md) without the first of two hosts, most voters, or both copies of a block.
+- [Launches that nothing tells apart](bug-launchers-without-an-id.md) need a name.
+- [Every rank reads its store again](bug-damage-in-place.md) in each recovery.
+- [A release](bug-code-outgrows-the-bound.md) takes twice as long to build, and [Fortran's `use`](bug-fortran-assumed-rank.md) four times as long.
+
+[Moves](moves.md) has the new design of takeovers and drains, and [another page](fault-tests-made-strict-again.md) the fault tests that were restored.
+
+## Checks that became looser
+
+A second reading of the changed tests found these. They have yet to be made as strict as before.
+
+- The simulator's umpire accepts a stop for missing stores whenever any owner may have lost a block. Neither it nor the chaos test checks which ranks are named.
+- The simulator excuses an *unavailable* `open` if one copy may be spoiled, and so missed [a real bug](bug-open-unavailable-beside-a-copy.md).
+- Its judges of [spinning](bug-checkpoints-called-spinning.md) and [stuck](bug-long-fetch-called-stuck.md) jobs allow more, within bounds.
+- Three tests are narrower: that of a grid's doubt, that of a crash in a second world, which has one rank, and those of restarts, whose worlds have names.
+  That of a dense block no longer guards against one long move.
+
+## The bugs
+
+[The known issues](../docs/known-issues.md) say which are open.
+
+- [A host that returned after it was absorbed destroyed its blocks](bug-absorbed-host-returns.md)
+- [An absorbed rank 0 was restarted without its input](bug-absorbed-rank-0-input.md)
+- [Nobody started the rank of an absorber that had rebooted](bug-absorber-reboot.md)
+- [Absorbers never took a host with more ranks than their own](bug-absorbers-refuse-larger-host.md)
+- [An accumulation behind a failed round was cancelled on some ranks only](bug-accumulation-behind-a-failure.md)
+- [`with world.accumulate(...)` lost Ctrl-C and a handler's exception](bug-accumulation-loses-exceptions.md)
+- [An accumulation is planned from its first part, and can lack memory for wide sums](bug-accumulations-are-read-once.md)
+- [Different calls, lengths and shapes committed together](bug-alike-rounds-of-unlike-calls.md)
+- [An allreduce in doubt committed on one rank and failed on the other](bug-allreduce-left-halfway.md)
+- [A rank's subprocess in the background shut out its parent](bug-background-subprocess-takes-rank.md)
+- [Ranks on a restored backup shut out the live ones](bug-backup-ousts-live-ranks.md)
+- [A leftover `COSCATTER_DURABILITY=bare` overrode `--store` and `--resize`](bug-bare-variable-overrides-store.md)
+- [A batch job with no spare left held its nodes until its time limit](bug-batch-job-outlives-its-spares.md)
+- [A batch job that finishes after a takeover is recorded as failed](bug-batch-job-recorded-as-failed.md)
+- [The batch script lost its key under `sbatch --export=LIST`](bug-batch-script-exports.md)
+- [The batch script's spare died of a hung node's lock](bug-batch-spare-shares-store.md)
+- [Ctrl-C in a callback gave its round's failure twice](bug-callback-interrupt-fails-twice.md)
+- [A drain that was called off stopped the job in silence](bug-called-off-drain.md)
+- [Cases that shared a job's name, or a process, were summed](bug-cases-of-one-name.md)
+- [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
+- [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
+- [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
+- [The simulator called long jobs with checkpoints spinning](bug-checkpoints-called-spinning.md)
+- [Ranks whose wrapper cleared the environment each summed alone](bug-cleared-environment.md)
+- [A result kept a thread and a descriptor of its closed world](bug-closed-world-keeps-thread.md)
+- [The fixes' own code broke the memory bound](bug-code-outgrows-the-bound.md)
+- [A communicator's ranks each summed alone under `coscatter run`](bug-communicator-sums-alone.md)
+- [A spare killed its joined ranks if they ran in a container](bug-contained-ranks-killed.md)
+- [A copy that was damaged in place was never repaired](bug-damage-in-place.md)
+- [A default store gave a crashed case's results to another](bug-default-store-goes-to-another-case.md)
+- [A block that was deleted just before its commit was never stored again](bug-deleted-block-not-stored-again.md)
+- [A drain gave up the only good copy of a block](bug-drain-gives-up-only-good-copy.md)
+- [A drain succeeded on another job's word](bug-drain-hears-other-job.md)
+- [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
+- [A drain onto a full disk succeeded, and stopped the job](bug-drain-onto-full-disk.md)
+- [Ranks moved onto a host that had just been drained](bug-drained-host-absorbs.md)
+- [Open: a rank that passes `[], []` fails a scatter that is not of float64](bug-empty-lists.md)
+- [A rank 0 that enlarged its input's pipe got only 4 KiB](bug-enlarged-input-pipe.md)
+- [Swapping the shape and the parts of a grid aborted the program](bug-even-grid-of-a-billion-parts.md)
+- [An exception in an accumulation hid the round's failure, and two steps were summed](bug-exception-hides-a-failure.md)
+- [After a power loss, a finished export held the earlier round](bug-export-not-durable.md)
+- [One unreadable block stopped every export](bug-export-stops-at-one-file.md)
+- [An export made a private file readable by all](bug-export-widens-permissions.md)
+- [A fault of an absorber during a host's return lost blocks, or stopped the job](bug-fault-during-return.md)
+- [A limit on file size that fell during `local` could end the program](bug-file-size-limit-ends-program.md)
+- [A finished drain came back with its host, and froze the job](bug-finished-drain-returns.md)
+- [A result in another layout counted from another rank's first index](bug-first-index-of-another-rank.md)
+- [Open: a rank that misses the very first of its unnamed cases is summed with the others](bug-first-join-of-unnamed-cases.md)
+- [A halo refused a flat field on a rank whose boxes were all empty](bug-flat-field-of-empty-boxes.md)
+- [The packaged crates do not build under a foreign `PROTOC`](bug-foreign-protoc.md)
+- [Fortran: a checkpoint saved the wrong bytes, and `out=` wrote over other components](bug-fortran-assumed-rank.md)
+- [Fortran: a checkpoint failed once a rank had no particles](bug-fortran-empty-checkpoint.md)
+- [Fortran: a checkpoint of a polymorphic variable lost components](bug-fortran-polymorphic-items.md)
+- [Fortran: one periodic flag wrapped only the first axis, and a vast box had wrapped bounds](bug-fortran-rows-of-a-grid.md)
+- [Fortran judged a block of several boxes by its first](bug-fortran-several-boxes.md)
+- [In a sandbox, a freed input of Fortran's `coscatter_begin` crashed its rank](bug-freed-input-in-a-sandbox.md)
+- [Open: three ways past the comparison of identities](bug-gaps-in-the-identity.md)
+- [A halo dropped what the ghosts of an empty box held](bug-ghosts-of-an-empty-box.md)
+- [The join of a job that had grown exceeded the memory bound](bug-grown-job-memory.md)
+- [Open: a job that has grown loads a whole block for each small read](bug-grown-job-reloads-blocks.md)
+- [`resume` denied rounds of a halo that had no outcome yet](bug-halo-forgets-its-doubt.md)
+- [A halo's commit was lost on a rank that lacked memory](bug-halo-lacks-memory-after-commit.md)
+- [A halo took operations that its items lack, and fields that overlap](bug-halo-operation-against-type.md)
+- [A host that died during a drain stopped the job](bug-host-lost-during-drain.md)
+- [`last_checkpoint` was *unavailable* though the rank had the index](bug-index-from-one-block.md)
+- [A restarted rank 0 got no input if that came through a socket](bug-input-through-a-socket.md)
+- [A call raised a handler's exception, and had changed its arrays](bug-interrupted-call-changes-arrays.md)
+- [`status` overlooked a job under another of the user's groups](bug-job-under-other-group.md)
+- [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
+- [Open: a launcher deletes a store that the job then demands](bug-launcher-deletes-first-store.md)
+- [The launcher deleted the voters of a job that had just grown](bug-launcher-deletes-voters.md)
+- [Two jobs were summed under launchers whose id is empty or constant](bug-launchers-without-an-id.md)
+- [`read` panicked after a linear result was opened as a grid](bug-linear-result-opened-as-grid.md)
+- [Python: a list of 64-bit integers became floats](bug-list-of-64-bit-integers.md)
+- [The simulator called a job stuck while a checkpoint crossed a narrow connection](bug-long-fetch-called-stuck.md)
+- [One lost block fails every `open` of its round in another layout](bug-lost-block-fails-open.md)
+- [Machines from before a resize neither caught up nor stopped](bug-machines-from-before-a-resize.md)
+- [The manual's program went back to its checkpoint on one rank alone](bug-manual-goes-back-alone.md)
+- [With machines in other places, a store's name was not compared](bug-names-and-swapped-machines.md)
+- [A rank kept stray copies on the disk that its neighbour needed](bug-neighbour-keeps-strays.md)
+- [A job gave up blocks on the word of an empty newcomer](bug-newcomers-word-loses-blocks.md)
+- [Ranks behind a slowed link hear late, but they do hear](bug-news-behind-a-deep-queue.md)
+- [Two launches of `coscatter run` with one key and seeds became one job](bug-next-launch-joins-the-last.md)
+- [After one refused block, a join's fetching no longer counted as progress](bug-no-progress-after-refusal.md)
+- [A job that had left all its seeds' hosts never met again](bug-no-seed-left.md)
+- [Python: a checkpoint refused a NumPy integer as a round](bug-numpy-round-number.md)
+- [One unusable store left a communicator's other ranks waiting](bug-one-unusable-store-under-a-communicator.md)
+- [`open` in another layout mixed the records of two files](bug-open-mixes-two-copies.md)
+- [`open` of a pinned round hung when the rank's own file was bad](bug-open-pinned-hangs.md)
+- [`open` was *unavailable* for good beside a sound copy](bug-open-unavailable-beside-a-copy.md)
+- [A wait wrote `out` while another open round was reading that array](bug-out-overwrites-open-input.md)
+- [Python: `out=` refused padded arrays and lists of boxes](bug-out-refuses-parts.md)
+- [A spare on its own old store held up the next takeover](bug-own-store-spare.md)
+- [A panic with an accumulation open ended the whole job](bug-panic-in-an-accumulation.md)
+- [A panic in the drop of an input hid the round's failure](bug-panic-in-an-inputs-drop.md)
+- [Split communicators, and the ranks' own small worlds, resumed each other](bug-parts-of-a-launch-share-a-store.md)
+- [One shortage of memory failed a pattern's complex rounds for good](bug-pattern-out-of-memory-for-good.md)
+- [Reads of two pinned rounds loaded a whole block for every chunk](bug-pinned-reads-thrash.md)
+- [Posts fill the seeds' links during a recovery](bug-posts-fill-the-seeds-links.md)
+- [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
+- [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
+- [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
+- [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
+- [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
+- [A start that is refused can first oust a block's last holder](bug-refused-start-ousts-a-holder.md)
+- [A job with only checkpoints kept repaired files for good](bug-repaired-files-orphaned.md)
+- [Counting repeated keys in a sparse array took 2.5 kB a key](bug-repeated-sparse-keys.md)
+- [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
+- [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
+- [Python: `join(resize=True)` was refused](bug-resize-as-a-flag.md)
+- [A resize deleted a block's second copy before it had made a new one](bug-resize-deletes-second-copy.md)
+- [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
+- [A restart on two replaced stores went on without its checkpoint](bug-restart-on-replaced-stores.md)
+- [`restore` hung after a host had died while it was restoring](bug-restore-behind-dead-readers.md)
+- [`restore` hung when one copy gave EIO and the other's holder was dead](bug-restore-hangs-on-read-error.md)
+- [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
+- [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
+- [A single seed whose name was a loopback address on its machine was never reached](bug-seed-is-own-loopback-name.md)
+- [A seed refused `coscatter status` while slow stores were opening](bug-seed-vacant-while-stores-open.md)
+- [Absorbers' shares joined apart, and split a drained host](bug-shares-join-apart.md)
+- [Python: an accumulation wrapped a single value in silence, and copied it for every write](bug-single-value-cast.md)
+- [A gather that skips exceeded the memory bound](bug-skipping-gather-beyond-bound.md)
+- [A spare that died in a drain left a rank with no launcher](bug-spare-dies-in-drain.md)
+- [The spare of a closed job joined the next one](bug-spare-of-last-job.md)
+- [After a takeover, the printed commands did not resume the job](bug-spare-prints-useless-resume.md)
+- [The only spare took one of two small hosts, and the job stalled](bug-spare-takes-half-a-host.md)
+- [A sparse result took the memory of its whole block](bug-sparse-result-turns-dense.md)
+- [A start took the wrong history, or began a new one](bug-start-passes-over-another-history.md)
+- [A sparse stored scatter aborted a rank that was short of address space](bug-store-queue-aborts.md)
+- [After a shrink, a full disk never gave up its stray copies](bug-stray-copies-after-shrink.md)
+- [Tidewater resumed a storm that had other steps](bug-tidewater-resumes-another-storm.md)
+- [Open: two refusals do not hold under `torchrun`](bug-torchrun-is-unguarded.md)
+- [By default, data left the seeds' tunnel](bug-traffic-leaves-tunnel.md)
+- [Two finished drains revived each other](bug-two-drains-never-end.md)
+- [Two parts of one job both committed](bug-two-halves-commit.md)
+- [Under the umask 777, stores and keys had the mode 000](bug-umask-takes-owners-rights.md)
+- [Files that a crash had left unfinished stayed in annexed stores](bug-unfinished-files-in-annexed-stores.md)
+- [Two reads of one unreadable file made a holder's other blocks *unavailable*](bug-unreadable-file-blocks-holder.md)
+- [A read error on an owner's file stalled its partner, though the block was in memory](bug-unreadable-file-stalls-partner.md)
+- [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
+- [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
+- [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)
+- [A strided section, a wait and `coscatter_touched` could write to a committed block](bug-writes-to-a-results-block.md)
