@@ -12,3 +12,5 @@
 **Guessed wrongly.** The first version let only a process without a working log give way, and the check's script still failed. Dropping that condition did not help: it was the launcher that stayed, waiting to hear of the successors from a job of its own size. It now ends too. Only that script shows this last part.
 
 The first row's two tests were not run without the fix.
+
+That cost made `a_job_that_is_refused_for_its_size_changes_no_byte` wait, since it started its ranks in turn. It now starts them together, with the same assertions. That change has had no second reading.

@@ -2,7 +2,7 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
-use crate::harness::threads::{configs, job_with};
+use crate::harness::threads::{configs, each, job_with};
 use crate::harness::wait_until;
 use coscatter::{Config, Fault, Layout, Rank, Sum, World};
 use std::fs;
@@ -159,8 +159,8 @@ fn a_job_that_is_refused_for_its_size_changes_no_byte() {
     let on_root = |config: &mut Config| config.store = Some(root.path().into());
     job_with(&[3], on_root, |world| drop(world.scatter(&Layout::blocks(3, 3), Sum, &[0], &[1]).unwrap()));
     let before = contents(root.path());
-    for config in configs(&[2], on_root) {
+    each(configs(&[2], on_root), |config| {
         assert!(World::join(config).unwrap_err().to_string().contains("a job of 3 ranks"));
-    }
+    });
     assert!(contents(root.path()) == before);
 }
