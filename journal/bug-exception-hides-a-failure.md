@@ -6,6 +6,6 @@
 
 **Cause.** That fix kept every other failure for the next call, so one failed round cost this rank two calls.
 
-**Fix.** If the round is still open when the block ends, any failure but bad input is raised in the exception's place, as in 0.2.0.
+**Fix.** If the round is still open when the block ends, any failure but bad input is raised in the exception's place, as in 0.2.0. So is a cancellation behind an earlier round's bad input, which a test of this fix found hidden, in 0.2.0 too.
 
 **Test.** `an_exception_in_an_accumulation_hides_no_other_failure`, which fails without the fix.

@@ -12,3 +12,5 @@
 The leftovers of another run under the same name must be moved away before a machine that has them is added.
 
 **The fix broke** a resized launch of several cases, whose later ones are new. The recheck found that. Only a launch's first world must now resume: `a_later_world_of_a_resized_launch_may_be_a_new_one`.
+
+**Still open.** So a later case whose stores are missing starts from nothing, as in 0.2.0. It has no test yet.

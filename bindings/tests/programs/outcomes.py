@@ -89,11 +89,12 @@ def a_handlers_exception_leaves_an_accumulation_and_its_failure_comes_next(world
 
 def an_exception_in_an_accumulation_hides_no_other_failure(world):
     layout = Layout.blocks(2, 2)
-    world.begin(layout, "sum", [0], [1.0], tag=world.rank)
-    with pytest.raises(Cancelled) as ended, world.accumulate(layout, "sum"):
-        if world.rank == 0:
-            raise ValueError
-    assert ended.value.fault == "mismatch"
+    for cell, tag, fault in [(0, world.rank, "mismatch"), (9, 0, "bad_input")]:
+        world.begin(layout, "sum", [cell], [1.0], tag=tag)
+        with pytest.raises(Cancelled) as ended, world.accumulate(layout, "sum"):
+            if world.rank == 0:
+                raise ValueError
+        assert ended.value.fault == fault
 
 
 def no_signal_is_lost_while_an_exception_fails_a_round(world):

@@ -122,6 +122,7 @@ impl<T: Element> Accumulation<T> {
     #[doc(hidden)] // For Python, where an exception ends the block.
     pub fn refuse_foreseen(&mut self, why: &str) -> Result<()> {
         match self.state.is_ok().then(|| self.refuse(why)) {
+            Some(error @ Error::Cancelled { .. }) => Err(error),
             Some(error) if !matches!(error.fault(), Some(Fault::BadInput { .. })) => Err(error),
             _ => Ok(()),
         }
