@@ -19,3 +19,5 @@ The same rule covers a spare that joins after its lease has ended, and a rank th
 
 **The fix broke** a start after a kill in mid-recovery, once a block had been given up: stores that had only promised the last epoch counted as missing. The recheck found that, and `a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_up_before` shows its repair.
 A declared loss is not saved, so the second cost above stays, as `known_issue_a_whole_start_that_replaces_one_host_needs_a_declaration_while_an_earlier_loss_is_kept`.
+
+**That repair was undone,** because it [lost blocks](bug-stale-store-passes-for-current.md). Its test is now expected to fail.

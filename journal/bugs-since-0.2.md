@@ -31,6 +31,7 @@ A second reading of the changed tests found these. They have yet to be made as s
 
 [The known issues](../docs/known-issues.md) say which are open.
 
+- [A store that a rank had left passed for its current one](bug-stale-store-passes-for-current.md)
 - [A host that returned after it was absorbed destroyed its blocks](bug-absorbed-host-returns.md)
 - [An absorbed rank 0 was restarted without its input](bug-absorbed-rank-0-input.md)
 - [Nobody started the rank of an absorber that had rebooted](bug-absorber-reboot.md)

@@ -130,14 +130,10 @@ impl RecoveryState {
     /// The ranks that do not have the very stores which they had in the last epoch, if there are any.
     fn missing_stores(&self, holders: &[MemberInfo]) -> Option<LostStores> {
         let (old, branch) = self.choose()?;
-        // A store may have promised that epoch, and not yet have stored it.
-        let has_parent = |it: &Account| {
-            it.epoch.zip(old.ancestors.first()).is_some_and(|((.., id), parent)| id == parent.id)
-        };
-        let is_member = |it: &Account| it.running.is_some() || it.promised == old.number || has_parent(it);
+        // A process that runs may not have heard yet of an epoch that it has promised.
         let least = self.successor(&branch.memory).map_or(0, |it| it.number);
         let is_current = |it: &Account| {
-            it.promised >= least && (it.has(old) || (it.may_have_founded(old) && is_member(it)))
+            it.promised >= least && (it.has(old) || (it.may_have_founded(old) && it.running.is_some()))
         };
         let others = self.ranks(|it| !is_current(it) || it.origin.fence == Fence::Copied);
         let all = others.into_iter().chain(self.lost_voters(old, &branch.memory, holders));

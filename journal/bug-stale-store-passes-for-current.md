@@ -1,0 +1,11 @@
+# A store that a rank had left passed for its current one
+
+**Found by** a test of [a repair](bug-restart-on-replaced-stores.md) to the rule for missing stores.
+
+**How it showed.** Blocks that were whole on the real store were given up with no declaration: three times with the repair, and in none of six tries without.
+
+**Cause.** The repair counted a store that had merely promised the last epoch. A killed start can make a stale store promise it.
+
+**Fix.** It is undone, so a kill in a start again needs a declaration while a lost block is kept.
+
+**Test.** None shows the loss yet.
