@@ -1,6 +1,8 @@
 """Python's numbers, lists and views keep their meaning on the way into a call."""
 
+import array
 import sys
+from collections import UserList, deque
 
 import numpy as np
 import pytest
@@ -89,6 +91,31 @@ def test_a_list_of_integers_on_both_sides_of_2_to_the_63_stays_exact(world, give
     assert world.allreduce("max", given).tolist() == HASHES
     assert world.scatter(ROW, "or", [0, 1], given).local[:2].tolist() == HASHES
     world.shared(given)
+
+
+class Indexed:
+    def __len__(self):
+        return 2
+
+    def __getitem__(self, at):
+        return HASHES[at]
+
+
+@pytest.mark.parametrize(
+    "given, due",
+    [
+        (deque(HASHES), HASHES),
+        (UserList(HASHES), HASHES),
+        (Indexed(), HASHES),
+        ([deque(HASHES)], [HASHES]),
+        (range(2**63 - 1, 2**63 + 2, 2), [2**63 - 1, 2**63 + 1]),
+        ([np.True_, *HASHES], [1, *HASHES]),
+        ([array.array("Q", HASHES), array.array("q", [1, 2])], [HASHES, [1, 2]]),
+        ([memoryview(array.array("Q", HASHES)), [1, 2]], [HASHES, [1, 2]]),
+    ],
+)
+def test_any_sequence_of_integers_stays_exact(world, given, due):
+    assert world.allreduce("max", given).tolist() == due
 
 
 def test_a_list_of_integers_that_no_dtype_holds_is_bad_input(world):

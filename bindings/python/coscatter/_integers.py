@@ -1,4 +1,4 @@
-"""Keeps a list of integers exact, where NumPy would make floats of it."""
+"""Keeps a sequence of integers exact, where NumPy would make floats of it."""
 
 from typing import Any
 
@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import UsageError
+from ._sequences import is_sequence
 
 
 def exact_array(given: Any) -> NDArray[Any]:
@@ -13,20 +14,20 @@ def exact_array(given: Any) -> NDArray[Any]:
     array = np.asanyarray(given)
     if array is given or array.dtype != np.float64 or array.ndim == 0 or array.size == 0:
         return array
-    first = given
-    while isinstance(first, (list, tuple, range, np.ndarray)) and np.iterable(first):
-        first = first[0]
-    if not _is_integer(first):
+    if not _has_only_integers(given):
         return array
-    items = np.array(given, dtype=object).ravel()
-    if not all(map(_is_integer, items)):
-        return array
-    integers = list(map(int, items))
+    integers = list(map(int, np.array(given, dtype=object).ravel()))
     least, most = min(integers), max(integers)
     if least < 0 and most >= 2**63:
-        raise UsageError(f"a list has the integers {least} and {most}, so it fits neither int64 nor uint64")
+        raise UsageError(
+            f"a sequence has the integers {least} and {most}, so it fits neither int64 nor uint64"
+        )
     return np.array(integers, np.int64 if least < 0 else np.uint64).reshape(array.shape)
 
 
-def _is_integer(item: Any) -> bool:
-    return isinstance(item, (int, np.integer)) or (isinstance(item, np.ndarray) and item.dtype.kind in "iu")
+def _has_only_integers(given: Any) -> bool:
+    if isinstance(given, (int, range)):
+        return True
+    if is_sequence(given) and not hasattr(given, "__array__"):
+        return all(map(_has_only_integers, given))
+    return np.asarray(given).dtype.kind in "iub"

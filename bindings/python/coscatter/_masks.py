@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from ._integers import exact_array
+from ._sequences import is_sequence
 
 
 def converted(given: Any) -> tuple[Any, bool]:
@@ -24,12 +25,3 @@ def has_mask(given: Any) -> bool:
         if not issubclass(kind, (int, float, complex, np.generic)):
             return any(map(has_mask, given))
     return False
-
-
-def is_sequence(given: Any) -> bool:
-    """Whether NumPy would go through its items. For that, a class need not say that it is a `Sequence`."""
-    if isinstance(given, (str, bytes, range, memoryview, dict)):
-        return False
-    if hasattr(given, "__array_interface__") or hasattr(given, "__array_struct__"):
-        return False
-    return hasattr(type(given), "__len__") and hasattr(type(given), "__getitem__")
