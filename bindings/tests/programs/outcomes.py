@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import coscatter
-from coscatter import Cancelled, Layout, RoundFailed, UsageError
+from coscatter import Cancelled, InDoubt, Layout, RoundFailed, UsageError
 
 
 class TimeIsUp(Exception):
@@ -25,8 +25,8 @@ def until(is_so):
 
 
 @contextlib.contextmanager
-def interrupted(world, /):
-    """A handler raises TimeIsUp in rank 0's call, once its round has been decided beneath that handler."""
+def handled(world, act):
+    """A handler calls `act` in rank 0's call, once its round has been decided beneath that handler."""
     name = world.allreduce("sum", np.random.default_rng().integers(2**60))
     is_in_handler, last = Path(tempfile.gettempdir(), f"handler-{name}"), world.status()["decided"] + 1
     if world.rank == 1:
@@ -42,11 +42,19 @@ def interrupted(world, /):
         until(lambda: world.status()["decided"] >= last)
         with contextlib.suppress(RoundFailed):
             world.outcome(last)
-        raise TimeIsUp
+        act()
 
     signal.signal(signal.SIGALRM, handler)
     signal.setitimer(signal.ITIMER_REAL, 0.1)
-    with pytest.raises(TimeIsUp):
+    yield
+
+
+@contextlib.contextmanager
+def interrupted(world, /):
+    def interrupt():
+        raise TimeIsUp
+
+    with handled(world, interrupt), contextlib.nullcontext() if world.rank else pytest.raises(TimeIsUp):
         yield
 
 
@@ -75,6 +83,54 @@ def an_interrupted_question_is_answered_when_it_is_asked_again(world):
         with interrupted(world):
             assert call() == due
         assert world.rank == 1 or call() == due
+
+
+def a_question_is_a_new_one_once_outcome_has_given_the_commit_of_the_last(world):
+    with interrupted(world):
+        asked = world.status()["decided"] + 1
+        world.wants_checkpoint()
+    world.outcome(asked)
+    world.wants_checkpoint()
+    assert world.status()["decided"] == asked + 1
+
+
+def a_grid_in_doubt_is_given_though_the_next_round_has_failed_without_this_rank(world):
+    mine = [(world.rank, world.rank + 1)]
+    with interrupted(world):
+        asked = world.status()["decided"] + 1
+        world.grid([2], mine)
+    if world.rank == 0:
+        until(lambda: world.status()["decided"] > asked)
+        world.outcome(asked)
+        assert world.grid([2], mine) == Layout.even_grid([2], [2])
+    with pytest.raises(RoundFailed) as failure:
+        if world.rank == 0:
+            world.grid([2], mine)
+        with pytest.raises(InDoubt):
+            world.gather(Layout.blocks(2, 2), [1], [0], deadline=0)
+        world.outcome(asked + 1)
+    assert failure.value.fault == "gave_up"
+
+
+def a_grid_in_doubt_that_has_failed_is_not_given(world):
+    mine = [(world.rank, world.rank + 1)]
+    with interrupted(world), contextlib.suppress(RoundFailed):
+        world.refuse("no reason") if world.rank else world.grid([2], mine)
+    if world.rank == 0:
+        with pytest.raises(Cancelled, match="no reason"):
+            world.grid([2], mine)
+    assert world.grid([2], mine) == Layout.even_grid([2], [2])
+
+
+def the_second_round_of_an_allreduce_has_no_time_if_the_first_has_used_it_up(world):
+    def let_the_deadline_pass():
+        time.sleep(3)
+
+    with pytest.raises((InDoubt, RoundFailed)) as ended, handled(world, let_the_deadline_pass):
+        world.allreduce("sum", np.ones(2000), deadline=[3, None][world.rank])
+    with pytest.raises((RoundFailed, Cancelled)) as failure:
+        world.outcome(ended.value.round)
+    assert failure.value.fault == "gave_up"
 
 
 def a_handlers_exception_leaves_an_accumulation_and_its_failure_comes_next(world):

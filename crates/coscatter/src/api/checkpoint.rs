@@ -135,6 +135,7 @@ impl World {
     ///
     /// # Errors
     /// As for [`scatter`](World::scatter). After [`Error::InDoubt`], call it again at once: it then waits for the same round.
+    /// Once [`outcome`](World::outcome) has given that round, a call is a new question.
     pub fn wants_checkpoint(&self) -> Result<bool> {
         let (steps, requests) = (self.steps(Collective::WantsCheckpoint, &[], None)?, &self.engine.requests);
         let flags = Layout::blocks(self.size() as u64, self.size());

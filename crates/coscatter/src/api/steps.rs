@@ -29,6 +29,14 @@ pub(crate) enum Progress {
 /// The last such call that was left in doubt, and its round.
 pub(crate) type Suspended = Mutex<Option<(Round, Progress)>>;
 
+/// A caller who has asked for the commit of `round` goes on, as after a scatter. So its next `wants_checkpoint` is a new question.
+///
+/// It cannot go on without a layout or a halo, so those stay.
+pub(crate) fn hear_of_commit(suspended: &Suspended, round: Round) {
+    let mut last = suspended.lock().unwrap_or_else(PoisonError::into_inner);
+    last.take_if(|it| it.0 == round && matches!(it.1, Progress::WantsCheckpoint));
+}
+
 pub(crate) struct Steps<'a> {
     requests: &'a RequestQueue,
     suspended: &'a Suspended,

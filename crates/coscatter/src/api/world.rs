@@ -6,7 +6,7 @@ use crate::api::options::Options;
 use crate::api::pattern::Pattern;
 use crate::api::rewritten::Rewriting;
 use crate::api::scattered::{Commit, Scattered};
-use crate::api::steps::{Steps, Suspended};
+use crate::api::steps::{self, Steps, Suspended};
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
@@ -379,7 +379,8 @@ impl World {
     /// Waits for a round's outcome, such as that of a round in doubt, and gives it if it committed.
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
-    /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
+    /// the caller has heard of it, and its next call is the retry. The commit of a `wants_checkpoint` ends that call.
+    /// Otherwise asking changes nothing.
     /// A gather, a checkpoint or a `close` that went through is given as `None`: it commits no array. So is an unstored scatter,
     /// unless this rank's call was left in doubt: that can be opened until the next call.
     ///
@@ -391,7 +392,10 @@ impl World {
     pub fn outcome(&self, round: Round, deadline: Option<Duration>) -> Result<Option<Commit>> {
         let requests = &self.engine.requests;
         match requests.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
-            Ok(Answer::Committed { record, .. }) => Ok(Some(Commit::of(&record))),
+            Ok(Answer::Committed { record, .. }) => {
+                steps::hear_of_commit(&self.suspended, round);
+                Ok(Some(Commit::of(&record)))
+            }
             Ok(Answer::Gathered(..)) => Ok(None),
             Ok(other) => Err(requests.hand_over_outcome(round, other)),
             Err(_) if requests.closed_in(round) => Ok(None),
