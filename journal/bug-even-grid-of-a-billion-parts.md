@@ -8,4 +8,4 @@
 
 **Fix.** `Layout::MAX_RANKS` serves all.
 
-**Test.** `an_even_grid_whose_shape_and_parts_are_swapped_is_refused`. It was not run without the fix; the case that first showed the bug now passes.
+**Test.** `an_even_grid_whose_shape_and_parts_are_swapped_is_refused`. It fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_linear_result_that_is_opened_as_a_grid_is_read_with_all_its_components` in `crates/coscatter/tests/end_to_end/resizes.rs`. It was not run without the fix, but the program that first showed the bug was.
+**Tests.** `a_linear_result_that_is_opened_as_a_grid_is_read_with_all_its_components` in `crates/coscatter/tests/end_to_end/resizes.rs`. It fails without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A process that no epoch has admitted answers that it is busy, so the block stays wanted.
 
-**Test.** `a_process_that_no_epoch_has_admitted_rules_out_no_block` holds that answer; it was not run without the fix. The case on real processes lost blocks in 4 of 6 runs of 40 s before, and in none of 6 after.
+**Test.** `a_process_that_no_epoch_has_admitted_rules_out_no_block` holds that answer, and fails without the fix. The case on real processes lost blocks in 4 of 6 runs of 40 s before, and in none of 6 after.

@@ -8,4 +8,4 @@
 
 **Fix.** It is in the upper half of the checkpoint's tag. A checkpoint of 0.2.0 has none, and is still taken.
 
-**Test.** `a_checkpoint_of_a_storm_with_other_steps_is_refused`. It was not run without the fix; the case that first showed the bug now passes.
+**Test.** `a_checkpoint_of_a_storm_with_other_steps_is_refused`. It fails without the fix.
