@@ -12,4 +12,4 @@ Each of these looks, to every rank, just like a run in which the opposite is rig
 
 Only the first can give a wrong outcome. In the others nothing is changed, and the job goes on once that host has empty stores, the leftover is killed, or the rank is started again.
 
-[A hung process of format 4 or older](state-files.md#what-stays) is not fenced either, until its successor's first save: `known_issue_a_process_of_format_4_can_save_unnoticed_during_a_takeover`. No fix was tried.
+[A hung process of format 4 or older](bug-unfenced-writers.md#what-stays) cannot be fenced wholly either.

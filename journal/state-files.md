@@ -59,9 +59,5 @@ On a network, each look opens the folder anew, which is a round trip: one for ea
 
 ## What stays
 
-- With under 128 KiB free on a network file system, a start that cannot see that the last one has ended waits for room. In the old file, one write of a process that wakes could overwrite its saves.
-- Listings must be fresh, which they are not on sshfs with its cache, or on NFS with `nocto`.
-- A process of format 5 can save unnoticed if it wakes just as one of *two overlapping* first starts of this version hangs or dies between the rename and the creation of `state`. The model has starts beside such a process one at a time.
-- A process of format 4 or older looks only whether its file has been deleted, so nothing fences it before the successor's first save.
-- On a full *local* disk a start goes on in the old file. A process that hangs on another machine, to which that disk is exported, then only looks for a later save before each of its own, and one of format 5 cannot read that.
+- Stale listings, full disks and processes of earlier releases [were fenced later](bug-unfenced-writers.md), which also says what is left of them.
 - On a network, a lock without a mark on a private file may be a rank's on another machine, and is honoured.

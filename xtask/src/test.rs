@@ -35,7 +35,7 @@ const fn step(name: &'static str, kind: Kind, needs: &'static [&str], run: fn(&S
 }
 
 /// What the tests of the crates start.
-const DEBIAN_PACKAGES: &str = "bindfs btrfs-progs iproute2 mount util-linux";
+const DEBIAN_PACKAGES: &str = "bindfs btrfs-progs iproute2 mount openssh-sftp-server sshfs util-linux";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,7 +5,10 @@ use super::path::{is_mine, is_strangers};
 use crate::os::private;
 use crate::os::user::{self, OVERFLOW_USER};
 use coscatter_os::standard_streams;
-use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom, Stat, fstat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, RawDir, SeekFrom, Stat, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT,
+    fstat, statat,
+};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
@@ -61,15 +64,28 @@ pub(super) fn names(directory: &File) -> io::Result<Vec<String>> {
             // A folder that has been removed is empty.
             None | Some(Err(Errno::NOENT)) => return Ok(names),
             Some(Err(Errno::INTR)) => {}
-            Some(entry) => names.push(entry?.file_name().to_string_lossy().into_owned()),
+            Some(entry) => {
+                let name = entry?.file_name().to_string_lossy().into_owned();
+                names.extend(Some(name).filter(|name| !is_bar(directory, name)));
+            }
         }
     }
+}
+
+/// Whether this is an empty folder that only keeps a hung start from moving `state` to its name.
+fn is_bar(directory: &File, name: &str) -> bool {
+    matches!(StateName::parse(name), Some(StateName::Moved(_)))
+        && statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)
+            .is_ok_and(|about| FileType::from_raw_mode(about.st_mode) == FileType::Directory)
 }
 
 /// The state files, from the lowest to the highest, with those that other machines have made until now.
 pub(super) fn state_names(directory: &File) -> io::Result<Vec<StateName>> {
     let names = if is_on_network(directory) {
-        // Only opening a folder anew makes NFS ask its server.
+        // NFS asks its server when a folder is opened anew. With `nocto`, and on sshfs, it takes a change of our own.
+        let [last_access, last_modification] =
+            [UTIME_NOW, UTIME_OMIT].map(|tv_nsec| Timespec { tv_sec: 0, tv_nsec });
+        let _ = rustix::fs::futimens(directory, &Timestamps { last_access, last_modification });
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         match standard_streams::avoid(|| rustix::fs::openat(directory, ".", flags, Mode::empty())) {
             Err(Errno::NOENT) => Vec::new(),

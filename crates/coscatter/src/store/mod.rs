@@ -128,7 +128,7 @@ impl Store {
                 folder,
             };
             if store.claim.has_history {
-                store.state.sync(&store.folder)?;
+                store.state.sync()?;
             } else {
                 match store.prepare() {
                     // It has no room to fence an earlier start, so it tries again at its first write, like any other.
@@ -154,13 +154,14 @@ impl Store {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return self.state.fill(&mut self.folder);
         };
-        if let Err(error) = state.take_over(folder, quarantine) {
-            let is_lost = state::is_lost(&error);
-            return Err(if is_lost { io::Error::other(*self.ousted_by.insert(OVERTAKEN)) } else { error });
-        }
+        let mut note_loss = |error| match state::is_lost(&error) {
+            true => io::Error::other(*self.ousted_by.insert(OVERTAKEN)),
+            false => error,
+        };
+        state.take_over(folder, quarantine).map_err(&mut note_loss)?;
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
-        state.mend(folder)?;
+        state.mend(folder).map_err(note_loss)?;
         files.make_durable(folder)?;
         // Without a state a new job may begin here, and its later processes must not take these for its own.
         if state.is_new() {
@@ -184,6 +185,7 @@ impl Store {
             {
                 let _ = self.folder.check_present().and_then(|()| self.claim.record.write(&self.folder));
             }
+            self.state.keep_reserve(&self.folder);
             let state = self.folder.lock.name.to_string();
             [&state, names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
             self.in_use.iter().for_each(|path| _ = self.folder.visit(path));

@@ -10,6 +10,8 @@ pub(super) const JOB: &str = "job";
 pub(super) const REPLACEMENT: &str = "coscatter-replacement";
 /// A process of format 5 may have left this, as a copy of a state that a stranger had locked.
 const TAKEOVER: &str = "coscatter-takeover";
+/// Holds room for the next state file, in a store that machines share.
+pub(super) const RESERVE: &str = "coscatter-reserve";
 pub(super) const BLOCK: &str = "block-";
 /// Waits for a good copy. The next process on this store waits on.
 pub(super) const DAMAGED: &str = "damaged-";
@@ -99,6 +101,7 @@ pub(super) fn is_ours(name: &str) -> bool {
     is_in_use(name)
         || is_replacement(name)
         || name == TAKEOVER
+        || name == RESERVE
         || is_set_aside(name, DAMAGED)
         || is_set_aside(name, ORPHANED)
 }

@@ -146,7 +146,7 @@ impl Opened {
         match restored {
             None => Ok(STATELESS),
             // An earlier restore may have been killed before its sync.
-            Some(Ok(_)) => state.sync(&folder).map(|()| Opened { id: Some(id), change: None }),
+            Some(Ok(_)) => state.sync().map(|()| Opened { id: Some(id), change: None }),
             Some(Err(RestoreError::Unreadable)) => {
                 Err(io::Error::other("this version cannot read its saved state"))
             }

@@ -6,21 +6,41 @@
 //!
 //! Which file that is, when there are several, is the matter of `takeover`.
 
+mod predecessors;
+mod reserve;
 mod takeover;
 
 pub(super) use takeover::is_lost;
 
 use super::entries::{open_in, state_names, unreadable};
-use super::folder::{Folder, keep_in_place};
+use super::folder::{Folder, SUPERSEDED, keep_in_place};
 use super::format::{FORMAT_BYTES, SLOT_BYTES};
+use super::lock::{Attempt, Lock};
 use super::names::StateName;
 use super::quarantine::Quarantine;
 use super::slot::{HEADER_BYTES, Slot};
 use bytes::Bytes;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
+
+fn lost() -> io::Error {
+    io::Error::new(ErrorKind::ResourceBusy, SUPERSEDED)
+}
+
+fn taken(attempt: Attempt) -> io::Result<Lock> {
+    match attempt {
+        Attempt::Taken(lock) => Ok(lock),
+        Attempt::Refused(_) => Err(lost()),
+    }
+}
+
+/// A point at which a test lets another process act, or kills this one.
+fn step() {
+    #[cfg(test)]
+    crate::store::tests::takeovers::step();
+}
 
 /// The newest intact slot of a file, and which of the two it is.
 fn newest_slot(bytes: &[u8]) -> Option<(usize, Slot<'_>)> {
@@ -28,11 +48,12 @@ fn newest_slot(bytes: &[u8]) -> Option<(usize, Slot<'_>)> {
     slots.max_by_key(|(_, slot)| slot.saves)
 }
 
-fn read(file: &File) -> io::Result<Vec<u8>> {
+fn read(mut file: &File) -> io::Result<Vec<u8>> {
     // What this machine has cached does not show another's writes. That goes for the length too, at which a read ends.
     let _ = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
     let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
     let mut bytes = Vec::new();
+    file.rewind()?;
     file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).map(|_| bytes)
 }
 
@@ -44,18 +65,26 @@ struct Newest {
 }
 
 /// The highest file that has an intact slot, or else the highest that is damaged, or else the lowest.
+///
+/// No save in a higher file has counted while `state` is only moved aside, and an unfenced process may have gone on in that.
 fn newest(directory: &File) -> io::Result<Newest> {
     let mut names = state_names(directory)?;
     loop {
-        let (mut damaged, mut intact) = (None, None);
+        let (mut damaged, mut intact) = (None, None::<Newest>);
         for &name in names.iter().rev() {
+            if intact.is_some() && !matches!(name, StateName::Moved(_)) {
+                continue;
+            }
             let bytes = match open_in(directory, &name.to_string(), OFlags::RDONLY).and_then(|it| read(&it)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 bytes => bytes.map_err(|error| unreadable(&name.to_string(), &error))?,
             };
-            if newest_slot(&bytes).is_some() {
+            if let Some((_, copy)) = intact.as_ref().and_then(|it| newest_slot(&it.bytes)) {
+                if predecessors::unfenced_slot(&bytes).is_some_and(|it| it.id == copy.id) {
+                    intact = Some(Newest { name, bytes });
+                }
+            } else if newest_slot(&bytes).is_some() {
                 intact = Some(Newest { name, bytes });
-                break;
             } else if damaged.is_none() && !takeover::is_blank(&bytes) {
                 damaged = Some(Newest { name, bytes });
             }
@@ -107,6 +136,10 @@ pub(super) struct StateFile {
     is_moving: bool,
     /// A new file has been tried in the place of one that others could open, and has not helped.
     stays_exposed: bool,
+    /// See [`reserve::is_shared`].
+    is_shared: bool,
+    /// How many saves the state had when it was read, if its writer may go on. See [`StateFile::retire`].
+    unfenced_saves: Option<u64>,
     /// An earlier start may still run on another machine. See [`StateFile::take_over`].
     pub is_contested: bool,
     /// Every earlier start is known to have ended, so a disk with no room can do without a new file.
@@ -130,9 +163,12 @@ impl StateFile {
         let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(&slot.state));
         // It is opened anew: a duplicate of the lock's descriptor would carry the lock into a forked child.
         let file = folder.open(&name.to_string(), OFlags::RDWR)?;
+        let is_shared = reserve::is_shared(folder);
         let state = StateFile {
+            is_shared,
+            unfenced_saves: predecessors::unfenced_slot(&bytes).map(|it| it.saves),
             is_newly_taken: takeover::is_newly_taken(folder, name, &file)?,
-            is_contested: folder.is_on_network && !folder.lock.is_new,
+            is_contested: is_shared && !folder.lock.is_new,
             file,
             name,
             id: slot.id,
@@ -158,9 +194,9 @@ impl StateFile {
     }
 
     /// Makes durable what a crashed process had written, even if its sync failed. It changes no byte.
-    pub fn sync(&self, folder: &Folder) -> io::Result<()> {
+    pub fn sync(&self) -> io::Result<()> {
         // On a network that process may still be saving, and the takeover writes the state again anyway.
-        if !self.is_new() && !folder.is_on_network && self.file.metadata()?.nlink() == 1 {
+        if !self.is_new() && !self.is_shared && self.file.metadata()?.nlink() == 1 {
             let (mut slot, at) = (vec![0; SLOT_BYTES], ((1 - self.spare) * SLOT_BYTES) as u64);
             // The slot may be of an earlier format, so `image` could differ from it.
             let read = self.file.read_at(&mut slot, at)?;

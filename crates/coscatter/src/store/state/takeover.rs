@@ -9,11 +9,11 @@
 //!
 //! Where the lock shows that every earlier start has ended, as on a local disk, a start goes on in the same file.
 
-use super::{HEADER_BYTES, StateFile, newest, newest_slot, read};
-use crate::store::folder::{Folder, SUPERSEDED, Standing, deleted, keep_in_place};
+use super::{HEADER_BYTES, StateFile, lost, newest, newest_slot, read, reserve, step, taken};
+use crate::store::folder::{Folder, Standing, deleted, keep_in_place};
 use crate::store::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
-use crate::store::lock::{Attempt, Lock};
-use crate::store::names::{STATE, StateName};
+use crate::store::lock::Lock;
+use crate::store::names::StateName;
 use crate::store::quarantine::Quarantine;
 use bytes::Buf;
 use rustix::fs::OFlags;
@@ -37,23 +37,6 @@ pub(in crate::store) fn is_lost(error: &io::Error) -> bool {
     error.kind() == ErrorKind::ResourceBusy
 }
 
-fn lost() -> io::Error {
-    io::Error::new(ErrorKind::ResourceBusy, SUPERSEDED)
-}
-
-fn taken(attempt: Attempt) -> io::Result<Lock> {
-    match attempt {
-        Attempt::Taken(lock) => Ok(lock),
-        Attempt::Refused(_) => Err(lost()),
-    }
-}
-
-/// A point at which a test lets another process act, or kills this one.
-fn step() {
-    #[cfg(test)]
-    crate::store::tests::takeovers::step();
-}
-
 impl StateFile {
     /// Fences every earlier start. It fails if one has saved since this process read the state, which is then out of date.
     pub fn take_over(&mut self, folder: &mut Folder, quarantine: &mut Quarantine) -> io::Result<()> {
@@ -67,9 +50,14 @@ impl StateFile {
         }
         self.set_aside(folder, quarantine)?;
         if self.is_contested || is_apart {
-            match self.move_on(folder) {
+            let moved = self.move_on(folder).or_else(|error| {
+                // Some file systems have one error for all causes.
+                let may_fit = self.is_shared && !is_lost(&error) && reserve::spend(folder).is_ok();
+                if may_fit { self.move_on(folder) } else { Err(error) }
+            });
+            match moved {
                 Err(error) if is_lost(&error) => return Err(error),
-                Err(error) if folder.is_on_network && !self.is_uncontended => {
+                Err(error) if self.is_shared && !self.is_uncontended => {
                     return Err(io::Error::other(format!(
                         "{error}, for the new state file that shuts out an earlier start on another machine"
                     )));
@@ -80,7 +68,15 @@ impl StateFile {
             }
         }
         self.is_taken = true;
+        self.keep_reserve(folder);
         Ok(())
+    }
+
+    /// A full disk must not keep a save from being made, so a failure waits for the next call.
+    pub fn keep_reserve(&self, folder: &Folder) {
+        if self.is_shared {
+            let _ = reserve::fill(folder);
+        }
     }
 
     /// Sees to it that a save goes to the store's state file, and to no file of another store.
@@ -111,6 +107,7 @@ impl StateFile {
             // Or else damage to this file would bring back an older state.
             self.remove_lower(folder)?;
             self.is_newly_taken = false;
+            self.keep_reserve(folder);
         }
         Ok(())
     }
@@ -130,7 +127,7 @@ impl StateFile {
 
     /// Gives the state the next file. After a failure this can be tried again.
     fn move_on(&mut self, folder: &mut Folder) -> io::Result<()> {
-        let file = self.reserve(folder)?;
+        let file = self.claim_next(folder)?;
         step();
         if !matches!(self.name, StateName::Numbered(_)) && folder.lock.name > StateName::First {
             self.fence_format_5(folder)?;
@@ -145,12 +142,16 @@ impl StateFile {
         folder.check_present()?;
         (self.file, self.name, self.is_moving) = (file, folder.lock.name, false);
         // A start that has saved is named by the state, and no copy should wait for a save to have its file to itself.
-        self.is_newly_taken |= !self.is_taken || self.remove_lower(folder).is_err();
+        match self.is_taken.then(|| self.remove_lower(folder)) {
+            Some(Ok(())) => {}
+            Some(Err(error)) if is_lost(&error) => return Err(error),
+            Some(Err(_)) | None => self.is_newly_taken = true,
+        }
         Ok(())
     }
 
     /// Creates the next file, unless this process has, and claims its room. With no room it leaves no file.
-    fn reserve(&mut self, folder: &mut Folder) -> io::Result<File> {
+    fn claim_next(&mut self, folder: &mut Folder) -> io::Result<File> {
         let open = |folder: &Folder| folder.open(&folder.lock.name.to_string(), OFlags::RDWR);
         if self.is_moving {
             return open(folder);
@@ -181,28 +182,6 @@ impl StateFile {
             folder.lock = last;
         }
         claimed
-    }
-
-    /// A process of format 5 knows of no numbers. It stops only if `state` is another file than its own, and makes a
-    /// missing one anew. So its file is moved to a name that starts read, and an empty one stays in its place for good.
-    fn fence_format_5(&mut self, folder: &Folder) -> io::Result<()> {
-        let StateName::Numbered(number) = folder.lock.name else { return Ok(()) };
-        let aside = StateName::Moved(number);
-        if self.name != aside {
-            match folder.rename(STATE, &aside.to_string()) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                renamed => {
-                    renamed?;
-                    self.name = if self.name == StateName::First { aside } else { self.name };
-                }
-            }
-        }
-        step();
-        let placeholder = taken(Lock::create(folder.directory(), StateName::First)?)?;
-        step();
-        // It may be about to rename such a file to `state`.
-        folder.remove_replacements()?;
-        if placeholder.is_named(folder.directory())? == Some(true) { Ok(()) } else { Err(lost()) }
     }
 
     /// Fails unless the folder has the state that this process has read.
@@ -245,12 +224,12 @@ impl StateFile {
     }
 
     /// From the lowest up, so that a process which lists the folder meanwhile finds a higher file, or misses its own.
-    fn remove_lower(&self, folder: &Folder) -> io::Result<()> {
+    fn remove_lower(&mut self, folder: &Folder) -> io::Result<()> {
         // What is lower than `state` may be that very file, which a successor has just moved aside.
-        let StateName::Numbered(_) = self.name else { return Ok(()) };
-        for name in folder.state_names()?.into_iter().filter(|&it| it < self.name && it != StateName::First) {
+        let own @ StateName::Numbered(_) = self.name else { return Ok(()) };
+        for name in folder.state_names()?.into_iter().filter(|&it| it < own && it != StateName::First) {
             step();
-            folder.unlink(&name.to_string())?;
+            self.retire(folder, name)?;
         }
         folder.sync()
     }

@@ -8,6 +8,7 @@ use std::sync::Mutex;
 
 const MACHINES: [&str; 3] = ["a", "b", "c"];
 const STARTS: usize = 40;
+const SSHFS: &str = r#"sshfs -o "ssh_command=sh $PWD/server" "localhost:$PWD/disk""#;
 
 fn number(state: Option<Bytes>) -> u64 {
     state.map_or(0, |bytes| u64::from_le_bytes(bytes[..].try_into().unwrap()))
@@ -31,22 +32,21 @@ fn keep_starting(folder: &Path, nth: usize, counted: &Mutex<BTreeSet<u64>>) {
     }
 }
 
-fn race(root: &Path, options: &str) {
-    let disk = root.join("disk");
-    fs::create_dir(&disk).unwrap();
-    let folders = MACHINES.map(|machine| {
-        fs::create_dir(root.join(machine)).unwrap();
-        assert!(
-            Command::new("bindfs")
-                .args(["-o", options])
-                .arg(&disk)
-                .arg(root.join(machine))
-                .status()
-                .unwrap()
-                .success()
-        );
-        root.join(machine).join("rank-0")
-    });
+/// Mounts the folder `disk` once for each machine, by a `command` that lacks only the place. Gives their stores.
+fn mount(root: &Path, command: &str) -> [PathBuf; 3] {
+    fs::create_dir_all(root).unwrap();
+    // It speaks to a server through pipes, with no network.
+    fs::write(root.join("server"), "exec /usr/lib/openssh/sftp-server").unwrap();
+    let machines = MACHINES.join(" ");
+    let script = format!(
+        "mkdir disk {machines}; mount -t tmpfs -o size=2m,mode=700 none disk; for it in {machines}; do {command} $it; done"
+    );
+    assert!(Command::new("sh").args(["-ec", &script]).current_dir(root).status().unwrap().success());
+    MACHINES.map(|machine| root.join(machine).join("rank-0"))
+}
+
+fn race(root: &Path, command: &str) {
+    let folders = mount(root, command);
     assert_eq!(ask(&mut open(&folders[0]).0, [Save(1_u64.to_le_bytes().to_vec().into())]), ["saved"]);
     let counted = &Mutex::new(BTreeSet::from([1]));
     std::thread::scope(|scope| {
@@ -61,27 +61,69 @@ fn race(root: &Path, options: &str) {
         counted.lock().unwrap().insert(next);
         assert_eq!(ask(&mut store, [Save(next.to_le_bytes().to_vec().into())]), ["saved"]);
     }
-    println!("{options}: {} saves, and {:?}", counted.lock().unwrap().len(), names(&disk.join("rank-0")));
+}
+
+/// Runs a test's `body` in namespaces of its own, with which its mounts and their processes end.
+fn with_mounts(test: &str, body: impl Fn(&Path)) {
+    const UNSHARE: &str = "unshare --mount --pid --fork --mount-proc";
+    if let Some(root) = std::env::var_os("SHARED_FOLDER") {
+        return body(root.as_ref());
+    }
+    let root = tempdir().unwrap();
+    let root = root.path().display();
+    let trial = format!("sshfs -V && test -x /usr/lib/openssh/sftp-server && {UNSHARE} bindfs /usr {root}");
+    if !Command::new("sh").args(["-c", &trial]).output().is_ok_and(|it| it.status.success()) {
+        return leave_out(test, "it takes root, FUSE, bindfs, sshfs and OpenSSH's sftp-server");
+    }
+    confined(&format!("SHARED_FOLDER={root} {UNSHARE}"), test);
 }
 
 #[test]
 fn machines_that_keep_starting_on_one_folder_with_locks_of_their_own_lose_no_save() {
-    const TEST: &str = "machines_that_keep_starting_on_one_folder";
-    // The mounts and their processes end with these namespaces.
-    const UNSHARE: &str = "unshare --mount --pid --fork --mount-proc";
-    if let Some(root) = std::env::var_os("SHARED_FOLDER").map(PathBuf::from) {
+    with_mounts("machines_that_keep_starting_on_one_folder", |root| {
         // With the second, an open file that has lost its name can't be read.
         for options in ["rw", "hard_remove"] {
-            fs::create_dir(root.join(options)).unwrap();
-            race(&root.join(options), options);
+            race(&root.join(options), &format!("bindfs -o {options} disk"));
         }
-        return;
-    }
-    let root = tempdir().unwrap();
-    let trial =
-        Command::new("sh").args(["-c", &format!("{UNSHARE} bindfs /usr {}", root.path().display())]).output();
-    if !trial.is_ok_and(|it| it.status.success()) {
-        return leave_out(TEST, "it takes root, bindfs and FUSE");
-    }
-    confined(&format!("SHARED_FOLDER={} {UNSHARE}", root.path().display()), TEST);
+    });
+}
+
+#[test]
+fn a_writer_is_fenced_though_its_machine_caches_listings() {
+    with_mounts("a_writer_is_fenced_though_its_machine_caches", |root| {
+        let [a, b, _] = mount(root, SSHFS);
+        let mut last = open(&a).0;
+        for folder in [&b, &a, &b] {
+            assert_eq!(ask(&mut last, [Save("older".into()), Save("old".into())]), ["saved"; 2]);
+            let (mut next, found) = open(folder);
+            assert_eq!(found.saved.unwrap(), "old");
+            assert_eq!(ask(&mut next, [Save("new".into())]), ["saved"]);
+            assert_ne!(ask(&mut last, [Save("woken".into())]), ["saved"]);
+            last = next;
+        }
+        race(&root.join("race"), SSHFS);
+    });
+}
+
+#[test]
+fn starts_on_other_machines_and_on_the_file_server_fence_each_other_on_a_full_disk() {
+    with_mounts("starts_on_other_machines_and_on_the_file_server", |root| {
+        let ([a, b, c], local) = (mount(root, "bindfs disk"), root.join("disk/rank-0"));
+        let (mut filler, mut hung) =
+            (fs::File::create(root.join("disk/filler")).unwrap(), Vec::<Store>::new());
+        for folder in [a, local, b, c] {
+            let mut store = open(&folder).0;
+            assert_eq!(ask(&mut store, [Save("new".into())]), ["saved"]);
+            // A file that is removed keeps its room here for as long as it is open.
+            for mut old in hung.drain(..) {
+                assert!(old.folder.lock.name < store.folder.lock.name, "both write to one file");
+                assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
+            }
+            while folder.join(names::RESERVE).metadata().unwrap().len() < 2 * SLOT_BYTES as u64 {
+                store.scrub(false, &mut drop);
+            }
+            hung.push(store);
+            std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+        }
+    });
 }

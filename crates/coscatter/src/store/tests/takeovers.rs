@@ -100,9 +100,11 @@ fn a_save_that_counts_is_kept_at_whichever_step_of_a_takeover_it_comes_and_thoug
                 _ => assert!(found == "old" || found == "new", "{found:?}"),
             }
             assert!(saves(&mut start(folder.path()), "next") && !saves(&mut old.borrow_mut(), "late"));
+            let bar = folder.path().join(StateName::Moved(1).to_string()).is_dir();
+            assert!(!bar || (is_on_network && is_killed));
             assert_eq!(
-                (saved(folder.path()), files(folder.path())),
-                ("next".into(), 3 + usize::from(is_on_network))
+                (saved(folder.path()), files(folder.path()) - usize::from(bar)),
+                ("next".into(), 3 + 2 * usize::from(is_on_network))
             );
             Some(())
         });
@@ -186,21 +188,76 @@ fn a_process_that_hangs_between_the_sync_of_a_save_and_its_answer_is_not_told_th
     assert_eq!(save_interrupted(old, 0, false, take_over), Some(false));
 }
 
-/// Such a process looks only whether its file has been deleted. An upgrade must begin by ending it.
+/// A store of format 4, and the file of its process.
+fn hung_in_format_4() -> (tempfile::TempDir, Rc<File>) {
+    let (folder, state) =
+        (network(), include_bytes!("../../../tests/stores/state-4-block-4-job-1/rank-0/state"));
+    drop(hung(folder.path(), 0));
+    let own = File::options().read(true).write(true).open(folder.path().join(names::STATE)).unwrap();
+    own.write_all_at(state, 0).unwrap();
+    (folder, own.into())
+}
+
+const WOKEN_SAVES: u64 = 9999;
+
+/// Such a process looks only whether its file has been deleted.
+fn save_in_format_4(own: &File) -> bool {
+    let mut slot = vec![0; SLOT_BYTES];
+    own.read_exact_at(&mut slot, 0).unwrap();
+    slot.truncate(Slot::length(&slot).unwrap());
+    let body = &mut slot[FORMAT_BYTES..];
+    body[16..24].copy_from_slice(&WOKEN_SAVES.to_le_bytes());
+    let sum = coscatter_base::codec::checksum(&body[4..]);
+    body[..4].copy_from_slice(&sum.to_le_bytes());
+    own.write_all_at(&slot, 0).is_ok() && own.metadata().unwrap().nlink() > 0
+}
+
+/// It wakes at the `nth` step of a takeover. Gives whether its save has counted and is lost, unless there are fewer steps.
+fn loses_a_save_of_format_4(nth: usize, is_killed: bool, then: impl FnOnce() + 'static) -> Option<bool> {
+    let ((folder, own), has_woken) = (hung_in_format_4(), Rc::new(Cell::new(false)));
+    let woke = has_woken.clone();
+    let wake = move || (woke.set(save_in_format_4(&own)), then()).0;
+    let has_counted = save_interrupted(start(folder.path()), nth, is_killed, wake)?;
+    let mut next = start(folder.path());
+    assert!(saves(&mut next, "next"));
+    let found = fs::read(folder.path().join(next.folder.lock.name.to_string())).unwrap();
+    Some(has_woken.get() && (has_counted || Slot::decode(&found).unwrap().saves != WOKEN_SAVES + 1))
+}
+
+#[test]
+fn a_save_of_format_4_is_kept_at_whichever_step_of_a_takeover_it_comes() {
+    at_each_step(|nth, is_killed| {
+        assert!(!loses_a_save_of_format_4(nth, is_killed, || {})?, "at step {nth}");
+        Some(())
+    });
+}
+
+/// The save comes between the last look and the removal, and the successor dies before it looks again.
 #[test]
 #[should_panic(expected = "a save that has counted is lost")]
-fn known_issue_a_process_of_format_4_can_save_unnoticed_during_a_takeover() {
+fn known_issue_a_save_of_format_4_is_lost_if_its_successor_is_killed_as_it_removes_the_file() {
+    let kill_next = || HOOK.set(Some((0, Box::new(|| resume_unwind(Box::new("killed"))))));
+    let losses =
+        (0..32).filter_map(|nth| loses_a_save_of_format_4(nth, false, kill_next)).filter(|&it| it).count();
+    assert!(losses <= 1, "it has more than one chance");
+    assert_eq!(losses, 0, "a save that has counted is lost");
+}
+
+#[test]
+fn a_start_that_wakes_after_the_next_does_not_let_a_process_of_format_5_back_in() {
     at_each_step(|nth, is_killed| {
-        let (folder, has_counted) = (network(), Rc::new(Cell::new(false)));
+        let (folder, has_woken) = (network(), Rc::new(Cell::new(false)));
         drop(hung(folder.path(), 0));
-        let old = File::options().write(true).open(folder.path().join(names::STATE)).unwrap();
-        let (slot, counted) =
-            (Slot { id: 7, saves: 99, state: b"woken".as_slice().into() }.encode(), has_counted.clone());
-        let wake =
-            move || counted.set(old.write_all_at(&slot, 0).is_ok() && old.metadata().unwrap().nlink() > 0);
-        save_interrupted(start(folder.path()), nth, is_killed, wake)?;
-        assert!(!has_counted.get() || saved(folder.path()) == "woken", "a save that has counted is lost");
-        Some(())
+        let mut old = File::options().write(true).open(folder.path().join(names::STATE)).unwrap();
+        let (path, woke, has_run) = (folder.path().to_owned(), has_woken.clone(), Rc::new(Cell::new(false)));
+        let ran = has_run.clone();
+        let overtake = move || {
+            hide_locks(&path);
+            ran.set(saves(&mut start(&path), "next"));
+            HOOK.set(Some((0, Box::new(move || woke.set(save_in_format_5(&path, &mut old, b"woken"))))));
+        };
+        save_interrupted(start(folder.path()), nth, is_killed, overtake);
+        has_run.get().then(|| assert_eq!((has_woken.get(), saved(folder.path())), (false, "next".into())))
     });
 }
 
@@ -348,10 +405,20 @@ fn a_successor_on_the_last_writers_machine_needs_no_room_unless_another_start_ha
 }
 
 #[test]
-#[should_panic(expected = "it waits for room")]
-fn known_issue_a_successor_on_another_machine_does_not_resume_on_a_full_network_file_system() {
+fn a_successor_on_the_file_server_waits_for_room_if_others_take_that_of_the_reserve() {
     let folder = network();
-    let (_old, mut new) = (hung(folder.path(), 0), start(folder.path()));
-    fs::write(folder.path().join(FULL), "").unwrap();
-    assert!(saves(&mut new, "new"), "it waits for room");
+    let mut old = hung(folder.path(), 0);
+    fs::rename(folder.path().join(ON_NETWORK), folder.path().join(FULL)).unwrap();
+    assert!(!saves(&mut start(folder.path()), "new") && saves(&mut old, "woken"));
+}
+
+#[test]
+#[should_panic(expected = "both write to one file")]
+fn known_issue_a_start_on_a_full_file_server_does_not_fence_a_process_of_an_earlier_release() {
+    let folder = network();
+    let old = hung(folder.path(), 0);
+    fs::remove_file(folder.path().join(names::RESERVE)).unwrap();
+    fs::rename(folder.path().join(ON_NETWORK), folder.path().join(FULL)).unwrap();
+    let mut new = start(folder.path());
+    assert!(!saves(&mut new, "new") || new.folder.lock.name > old.folder.lock.name, "both write to one file");
 }

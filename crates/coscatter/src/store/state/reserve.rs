@@ -1,0 +1,41 @@
+//! Room for the next start's state file, in a store that machines share. Without that file no start may go on there.
+//!
+//! The reserve also tells a start on the file server itself, to which the disk is local, that its lock fences nobody.
+
+use crate::store::folder::Folder;
+use crate::store::format::SLOT_BYTES;
+use crate::store::names::RESERVE;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+/// A state file, and the few blocks that a file system needs to record one.
+const BYTES: usize = 2 * SLOT_BYTES + (16 << 10);
+
+/// Whether this process or an earlier one has reached the store over a network.
+pub(super) fn is_shared(folder: &Folder) -> bool {
+    folder.is_on_network || folder.names().is_ok_and(|names| names.iter().any(|name| name == RESERVE))
+}
+
+/// Makes the reserve whole, unless it is. With no room, the file stays as it is.
+pub(super) fn fill(folder: &Folder) -> io::Result<()> {
+    let file = match folder.visit(RESERVE) {
+        Ok(about) if about.st_size as u64 >= BYTES as u64 => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => folder.create(RESERVE)?,
+        _ => match folder.open_sole(RESERVE)? {
+            Some(file) => file,
+            None => return folder.replace(RESERVE, write),
+        },
+    };
+    write(&file)
+}
+
+/// Zeros would take no room on a file system that compresses.
+fn write(file: &std::fs::File) -> io::Result<()> {
+    let noise = Vec::from_iter((0..BYTES as u64 / 8).flat_map(|nth| coscatter_base::mix(nth).to_le_bytes()));
+    file.write_all_at(&noise, 0).and_then(|()| file.sync_data())
+}
+
+/// Gives its room to the disk.
+pub(super) fn spend(folder: &Folder) -> io::Result<()> {
+    folder.open_sole(RESERVE)?.map_or(Ok(()), |file| file.set_len(0).and_then(|()| file.sync_all()))
+}
