@@ -1,12 +1,20 @@
-# Open: three ways past the comparison of identities
+# Three ways past the comparison of identities
 
-**Found by** the check of those fixes, on real processes. Each gives a wrong answer. No fix has been tried yet.
+**Found by** the check of those fixes, on real processes. Each gave a wrong answer.
 
-| how it shows | cause | what may fix it |
+**Cause.** One mistake is behind them: what a process did not know matched anything, and then replaced what had been known.
+
+| how it showed | cause | fix |
 |---|---|---|
-| After a takeover, the lost machine's next case takes its ranks back: 102 for 3 and 300. | A granted rank has no command, and only a rank's last process is compared. | Keep the last known command with the seat. |
-| In a loop of tries, the second case's second try resumes the first case's named store. | The store records one digest of the process and its restarts, and refuses only an equal one. | Record the process, the restarts and the world's name apart. |
-| The tasks of an array share a store, if each has several launchers or a plain run had it first. | Only a launcher of all ranks passes its part on, and a name without a part is kept. | Pass the task on always, and give the store to the first part that asks. |
+| After a takeover or `--replace`, the lost machine's next case took its ranks back: 102 for 3 and 300. | Such a process has no command, and only a rank's last process is compared. | It inherits the command of the member that it succeeds. |
+| In a loop of tries, the second case's second try resumed the first case's store. So did a case with a lower `COSCATTER_RESTARTS`. | The store had one digest of the start and its restarts, and refused only an equal one. | It has the start, the name and the restarts apart. A refusal leaves a note in `/dev/shm`, and so lasts. |
+| The same loop was not refused at all under `mpirun -n 1`. | Any launcher's only task was taken for a user's shell. | Only one with a terminal of its own is. |
+| The tasks of an array shared a store, if each had several launchers, or a plain run had had it first. | Only a launcher of all ranks passed its task on, and a store without a part matched any. | All pass it on, and "no part" is a part like any other. |
 
-**Tests.** `test_a_loop_of_tries_does_not_give_the_second_case_the_store_of_the_first` and
-`test_the_second_task_of_an_array_is_refused_the_store_that_a_plain_run_has_made` are expected to fail. So is the first way's, in `test_open_bugs.py`.
+**Tests.** `bindings/tests/test_next_case.py`.
+
+**Cost.** A second try with other arguments needs `COSCATTER_WORLD`, and so does a task that is to resume a plain run.
+
+**What failed.** A plain run's store first went to the first task that asked. But which task that is, is chance, and its answer was wrong all the same.
+
+**What stays.** A spare, or a launcher with `--replace`, joins whichever job of its name runs at its seeds.

@@ -171,20 +171,3 @@ def test_a_seed_that_is_the_loopback_by_name_is_served_outwards_or_refused(tmp_p
     """
     command = "unshare", "--net", "--mount", "sh", "-c", machine, "-", sys.executable, "-c", script
     assert ("COSCATTER_INTERFACE: is needed" in run(*command, succeeds=addresses == 1)) == (addresses > 1)
-
-
-CASE = f"{COUNTER}\n    import sys\n    with coscatter.join() as world: count(world, int(sys.argv[1]))"
-
-
-@pytest.mark.xfail(reason="journal/bug-gaps-in-the-identity.md")
-def test_a_loop_of_tries_does_not_give_the_second_case_the_store_of_the_first(tmp_path):
-    loop = 'for case in 1 10; do for try in 0 1; do COSCATTER_RESTARTS=$try "$@" $case && break; done; done; true'
-    output = launch(1, "sh", "-c", loop, "-", sys.executable, "-c", CASE, options=["--store", tmp_path])
-    assert "case 10 has 2\n" not in output
-
-
-@pytest.mark.xfail(reason="journal/bug-gaps-in-the-identity.md")
-def test_the_second_task_of_an_array_is_refused_the_store_that_a_plain_run_has_made(tmp_path):
-    loop = '"$@" 1; for task in 1 10; do SLURM_ARRAY_TASK_ID=$task "$@" $task; done; true'
-    output = run("env", f"COSCATTER_STORE={tmp_path}", "sh", "-c", loop, "-", sys.executable, "-c", CASE)
-    assert "case 10 has 2\n" not in output

@@ -75,13 +75,24 @@ impl OtherId {
     }
 }
 
-/// The `coscatter run` that has started a process. Machines may differ in it, so only a rank's processes compare theirs.
+/// The `coscatter run` that a rank belongs to. Machines may differ in it, so only a rank's processes compare theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaunchCommand {
     /// Of the launcher's store, its working folder, and the scheduler's id for its job.
     pub digest: u64,
-    /// The process's store has a history, which shows whose it is.
-    pub has_history: bool,
+    /// What that launcher is to this process.
+    pub role: CommandRole,
+}
+
+/// How a process has come by its [`LaunchCommand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandRole {
+    /// The command has started it on an empty store.
+    StartedEmpty,
+    /// The command has started it on a store with a history, which shows whose it is.
+    StartedOnHistory,
+    /// It was started by a takeover, as a declared replacement, or by hand, and keeps its predecessor's command.
+    Inherited,
 }
 
 impl LaunchCommand {
@@ -90,8 +101,14 @@ impl LaunchCommand {
         with another --store, working folder or job of the scheduler. For a fresh job, end the processes of that one, or \
         give other seeds. To take the rank's place in that job, add --replace to `coscatter run`";
 
+    /// That of a process which the command has started itself.
+    pub fn new(digest: u64, has_history: bool) -> LaunchCommand {
+        let role = if has_history { CommandRole::StartedOnHistory } else { CommandRole::StartedEmpty };
+        LaunchCommand { digest, role }
+    }
+
     /// An empty store and another command are what a fresh job has, so that is no restart.
     pub fn may_succeed(self, last: LaunchCommand) -> bool {
-        self.has_history || self.digest == last.digest
+        self.role != CommandRole::StartedEmpty || self.digest == last.digest
     }
 }

@@ -98,10 +98,9 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     Ok(process::exit_code(status).into())
 }
 
-/// A replacement has none, and so takes those of the job that it meets.
 fn marks(args: &Args, place: Place, named_store: Option<&Path>) -> LaunchMarks {
     if args.replace {
-        return LaunchMarks::default();
+        return LaunchMarks::of_replacement();
     }
     let (first, ranks) = (place.first_rank as usize, if place.is_spare { 0 } else { place.ranks as usize });
     LaunchMarks::here(first..first + ranks, place.size as usize, named_store)

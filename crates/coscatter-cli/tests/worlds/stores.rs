@@ -37,9 +37,9 @@ fn cases_without_names_do_not_share_a_named_store_within_a_launch() {
 #[test]
 fn a_world_of_one_does_not_resume_the_crashed_case_before_it_in_the_default_store() {
     let home = tempdir().unwrap();
-    let text = "case_ 1; case_ 10; COSCATTER_RESTARTS=1 case_ 1";
-    let ended = Job::start(&mut script("-n 1", home.path(), "1:0:step:die", text)).wait();
-    assert_second_refused(&ended, 1, "raise COSCATTER_RESTARTS");
+    let text = "case_ 1 && exit; case_ 10; COSCATTER_RESTARTS=1 case_ 10; kill -9 $$";
+    let ended = Job::start(&mut script("-n 1 --max-restarts 1", home.path(), "1:0:step:die", text)).wait();
+    assert_second_refused(&ended, 2, "raise COSCATTER_RESTARTS");
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub(crate) mod heap;
 pub(crate) mod kernel_copy;
 pub(crate) mod loader;
 pub(crate) mod logs;
+pub(crate) mod notes;
 pub(crate) mod private;
 pub(crate) mod signals;
 pub(crate) mod spare;

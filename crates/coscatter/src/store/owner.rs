@@ -1,18 +1,47 @@
 //! Whose a store is: a job's, and one of its worlds'. A store with a history is refused to any other, wherever it is found.
 
+use crate::os::notes::Note;
+use serde::{Deserialize, Serialize};
+
 /// What is recorded for a job without a name, and what resumes it.
 pub(super) const UNNAMED: &str = "unnamed";
-/// With the longest name of a job, the record still fits a sector.
-const MAX_WORLD_BYTES: usize = 200;
+/// With these and the longest name of a job, the record still fits a sector.
+const MAX_WORLD_BYTES: usize = 128;
+const MAX_PART_BYTES: usize = 48;
+/// By this, a part of a launch names a world that is no part.
+const WHOLE: &str = "whole";
+/// What [`Part::OfJob`] records in a new store, which then goes to the first part that asks.
+const ANY: &str = "any";
 
 /// The names that a store records.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Owner {
     pub job: String,
-    /// Releases up to 0.2 recorded none. Their stores go to the first world of their job that asks.
+    /// `NAME` or `NAME@PART`. Releases up to 0.2 recorded none. Their stores go to the first world of their job that asks.
     pub world: Option<String>,
-    /// That of the last [`Applicant`] that wrote to the store.
-    pub start: Option<u64>,
+    /// The last that has written to the store.
+    pub attempt: Option<Attempt>,
+}
+
+/// One try of one case, by a rank that a launcher has started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    /// Tells one start of a rank by its launcher from all others.
+    pub start: u64,
+    /// A digest of the world's name, which by default has the program's arguments.
+    pub name: u64,
+    pub restarts: u32,
+}
+
+/// Tells a world from others of its name that one launcher or job array runs side by side.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Part {
+    #[default]
+    Whole,
+    /// Like `task-3`, `rank-2` or `task-3.rank-2`.
+    Named(String),
+    /// That of the running job in which a spare or a replacement takes a place.
+    OfJob,
 }
 
 /// Who asks for a store.
@@ -22,10 +51,9 @@ pub(crate) struct Applicant {
     pub job: String,
     /// `COSCATTER_WORLD`. A world without one is called as its job is.
     pub world: Option<String>,
-    /// Tells the world from others of that name that one launcher or job array runs side by side.
-    pub part: Option<String>,
-    /// Tells one start of a rank by its launcher from all others. A second join in one start is the rank's next case.
-    pub start: Option<u64>,
+    pub part: Part,
+    /// With the note that says that this start was refused the store under this name.
+    pub attempt: Option<(Attempt, Note)>,
     /// The folder was chosen for this world, among those of a launcher's default store.
     pub has_own_folder: bool,
 }
@@ -51,27 +79,72 @@ impl Owner {
     }
 }
 
+/// A world's name, and the part that follows it.
+fn split(world: &str) -> (&str, Option<&str>) {
+    let is_part =
+        |part: &str| part.starts_with("task-") || part.starts_with("rank-") || [WHOLE, ANY].contains(&part);
+    world
+        .rsplit_once('@')
+        .filter(|(_, part)| is_part(part))
+        .map_or((world, None), |(name, part)| (name, Some(part)))
+}
+
+/// A text of over `bytes` gets a digest for its end.
+fn shorten(text: &str, bytes: usize) -> String {
+    if text.len() <= bytes {
+        return text.to_owned();
+    }
+    format!(
+        "{}{}",
+        &text[..text.floor_char_boundary(bytes - 32)],
+        &blake3::hash(text.as_bytes()).to_hex()[..32]
+    )
+}
+
 impl Applicant {
-    /// What a store is to record, if it has had this owner, or none.
+    /// What a store is to record, if it has had this owner, or none. An applicant that knows less erases nothing.
     pub(super) fn succeed(&self, last: Option<&Owner>) -> Owner {
         let job = if self.job.is_empty() { UNNAMED } else { &self.job };
         let kept = last.filter(|it| self.is_called_as(it)).and_then(|it| it.world.clone());
-        let [_, world] = self.world_names(job);
-        Owner { job: job.to_owned(), world: kept.or(Some(world)), start: self.start }
+        let world = kept.filter(|it| split(it).1 != Some(ANY)).unwrap_or_else(|| self.world_name(job));
+        let attempt = self.attempt.as_ref().map(|(it, _)| *it).or(last.and_then(|it| it.attempt));
+        Owner { job: job.to_owned(), world: Some(world), attempt }
     }
 
-    /// The world's name as a part of `job`: alone, and with its part.
-    fn world_names(&self, job: &str) -> [String; 2] {
-        let name = self.world.as_deref().unwrap_or(job);
-        let whole = self.part.as_ref().map_or(name.to_owned(), |part| format!("{name}@{part}"));
-        [name.to_owned(), whole].map(|it| match it.len() {
-            ..=MAX_WORLD_BYTES => it,
-            _ => blake3::hash(it.as_bytes()).to_hex().to_string(),
-        })
+    /// The world's name as a part of `job`. A part that the user has named counts for more than the launcher's.
+    fn world_name(&self, job: &str) -> String {
+        let (name, given) = split(self.world.as_deref().unwrap_or(job));
+        let own = match &self.part {
+            Part::Whole => WHOLE,
+            Part::Named(part) => part,
+            Part::OfJob => ANY,
+        };
+        let part = Some(given.unwrap_or(own))
+            .filter(|it| *it != WHOLE)
+            .map(|part| format!("@{}", shorten(part, MAX_PART_BYTES)));
+        shorten(name, MAX_WORLD_BYTES) + &part.unwrap_or_default()
     }
 
     fn is_called_as(&self, owner: &Owner) -> bool {
-        owner.world.as_ref().is_none_or(|world| self.world_names(&owner.job).contains(world))
+        let Some((name, part)) = owner.world.as_deref().map(split) else { return true };
+        let ours = self.world_name(&owner.job);
+        let ours = split(&ours);
+        name == ours.0 && (part == ours.1 || [part, ours.1].contains(&Some(ANY)))
+    }
+
+    /// Whether it may be the next case of the rank's start that had the store last, and no further try of that case.
+    ///
+    /// A refusal lasts, or a loop of tries would get past it.
+    fn may_be_next_case(&self, last: Attempt) -> bool {
+        let Some((own, refusal)) = self.attempt.as_ref().filter(|(it, _)| it.start == last.start) else {
+            return false;
+        };
+        let is_same_case = own.name == last.name || self.world.is_some();
+        let is_refused = !is_same_case || own.restarts <= last.restarts || refusal.exists();
+        if is_refused {
+            let _ = refusal.create();
+        }
+        is_refused
     }
 
     /// Whether a store may be of this world. Its ranks may be different programs, so the job's name is not compared.
@@ -89,15 +162,33 @@ impl Applicant {
             let (job, settings) = (&owner.job, owner.settings());
             format!("it belongs to the job `{job}`, and {this}. To resume that job, set {settings}")
         } else if let Some(world) = owner.world.as_ref().filter(|_| !self.shares_world_with(owner)) {
-            let [_, this] = self.world_names(&owner.job);
+            let this = self.world_name(&owner.job);
+            let needs_whole = split(world).1.is_none() && matches!(self.part, Part::Named(_));
+            let whole = if needs_whole { &format!("@{WHOLE}") } else { "" };
+            let is_other_part = split(world).0 == split(&this).0;
+            let replace = if is_other_part {
+                ". If it is running, add --replace to `coscatter run` instead"
+            } else {
+                ""
+            };
             format!(
                 "it belongs to the world `{world}`, and this is `{this}`. Each world needs a store of its own. To \
-                 resume that world, set COSCATTER_WORLD={world}"
+                 resume that world, set COSCATTER_WORLD={world}{whole}{replace}"
             )
-        } else if self.start.is_some() && self.start == owner.start {
-            "this rank has had it for an earlier join, and each case needs a store of its own. To resume that case, \
-             raise COSCATTER_RESTARTS for each try"
-                .to_owned()
+        } else if let Some(last) = owner.attempt.filter(|it| self.may_be_next_case(*it)) {
+            let world = owner.world.as_ref().filter(|_| self.world.is_none() && !self.has_own_folder);
+            let way_out = world.map(|world| {
+                format!(
+                    ", unless you set COSCATTER_WORLD={world} COSCATTER_RESTARTS={}",
+                    last.restarts.saturating_add(1)
+                )
+            });
+            format!(
+                "this rank has had it for an earlier join, and each case needs a store of its own. To try one case again, \
+                 keep its arguments, and raise COSCATTER_RESTARTS for each try. This one stays refused until its launcher \
+                 starts the rank anew{}",
+                way_out.unwrap_or_default()
+            )
         } else {
             return None;
         };
@@ -112,18 +203,41 @@ mod tests {
     use super::*;
 
     fn applicant(world: Option<&str>, part: Option<&str>) -> Applicant {
-        Applicant { world: world.map(Into::into), part: part.map(Into::into), .."tide".into() }
+        Applicant {
+            world: world.map(Into::into),
+            part: part.map_or(Part::Whole, |it| Part::Named(it.into())),
+            .."tide".into()
+        }
     }
 
     #[test]
     fn a_store_is_refused_to_any_other_world_and_the_name_in_the_refusal_resumes_it() {
-        let long = "w".repeat(1000);
-        let all = [(None, Some("0")), (None, Some("2")), (Some("a"), None), (Some(&*long), Some("0"))];
+        let long = "task-".repeat(200);
+        let all = [
+            (None, None),
+            (None, Some("rank-0")),
+            (None, Some("rank-2")),
+            (Some("a"), None),
+            (Some(&*long), Some(&*long)),
+        ];
         for (first, second) in all.iter().flat_map(|first| all.map(|second| (*first, second))) {
             let owner = applicant(first.0, first.1).succeed(None);
             assert_eq!(applicant(second.0, second.1).refusal(&owner).is_none(), first == second);
-            let told = applicant(owner.world.as_deref(), second.1);
+            let refusal = applicant(second.0, second.1).refusal(&owner).unwrap_or_default();
+            let name = refusal.split("COSCATTER_WORLD=").nth(1).and_then(|it| it.split(". ").next());
+            let told = applicant(name.or(second.0), second.1);
             assert_eq!((told.refusal(&owner), told.succeed(Some(&owner))), (None, owner));
+        }
+    }
+
+    #[test]
+    fn a_spare_erases_no_part_and_its_own_store_goes_to_the_first_part_that_asks() {
+        let [first, second] = ["task-1", "task-2"].map(|part| applicant(None, Some(part)));
+        let spare = Applicant { part: Part::OfJob, .."tide".into() };
+        for [maker, next] in [[&first, &spare], [&spare, &first]] {
+            let made = maker.succeed(None);
+            assert_eq!(next.refusal(&made), None);
+            assert!(second.refusal(&next.succeed(Some(&made))).is_some());
         }
     }
 

@@ -13,7 +13,7 @@
 mod provenance;
 
 use crate::history::state::Epoch;
-use coscatter_base::{EpochId, Incarnation, LaunchCommand, MemberInfo, Time};
+use coscatter_base::{CommandRole, EpochId, Incarnation, LaunchCommand, MemberInfo, Time};
 use provenance::Provenance;
 use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
@@ -164,7 +164,10 @@ impl Held {
             claim: Claim {
                 age,
                 joined,
-                provenance: known.provenance.witnessed(is_witnessed),
+                provenance: Provenance::new(
+                    is_witnessed,
+                    news.provenance.command().or(known.provenance.command()),
+                ),
                 ..if is_amended { news } else { known }
             },
             since: now,
@@ -288,6 +291,8 @@ pub(crate) struct Contender {
     former_names: Vec<Incarnation>,
     /// For each undecided rival: the date of the last news of it, and for how long it has been asked in vain.
     doubts: BTreeMap<Incarnation, (Time, Duration)>,
+    /// The number of the epoch whose member has left it its command.
+    inherited_in: Option<u64>,
 }
 
 impl Contender {
@@ -303,7 +308,7 @@ impl Contender {
             succeeds,
             version: 0,
         };
-        Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new() }
+        Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new(), inherited_in: None }
     }
 
     pub fn member_info(&self) -> &MemberInfo {
@@ -359,6 +364,7 @@ impl Contender {
 
     /// Meets another process of this rank. The news of it was sent no earlier than `sent`.
     pub fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
+        self.inherit_command(rival);
         let (own, epochs) = (&self.claim, self.claim.compare_epochs(rival));
         let mut names = self.former_names.iter().copied().chain([own.name()]);
         if self.former_names.contains(&rival.name()) {
@@ -404,6 +410,19 @@ impl Contender {
             true if may_win && is_close => self.settle(rival.name(), by_wall_clock),
             true if may_win && waited < 10 * GRACE => Verdict::Undecided,
             true => Verdict::Yields,
+        }
+    }
+
+    /// A process without a command keeps that of the rank's last member, so that the job does not forget it.
+    fn inherit_command(&mut self, rival: &Claim) {
+        let own = self.claim.provenance;
+        let is_later = rival.joined.map(|(_, number, _)| number) > self.inherited_in;
+        if let Some(its) = rival.provenance.command().filter(|_| is_later)
+            && own.command().is_none_or(|it| it.role == CommandRole::Inherited)
+        {
+            let command = LaunchCommand { role: CommandRole::Inherited, ..its };
+            self.claim.provenance = Provenance::new(own.is_witnessed(), Some(command));
+            self.inherited_in = rival.joined.map(|(_, number, _)| number);
         }
     }
 

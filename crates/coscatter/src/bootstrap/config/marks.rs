@@ -4,6 +4,7 @@
 //! machine is replaced by the same command. So those are one job only if they are alike in all that they can see.
 
 use crate::bootstrap::launchers::{Enclosing, LAUNCHED_RANK, Variables};
+use crate::store::Part;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::ops::Range;
@@ -18,8 +19,8 @@ pub(super) const VARIABLE: &str = "MARKS_OF_COSCATTER";
 pub struct LaunchMarks {
     /// It has all the ranks of its job.
     pub(crate) is_whole: bool,
-    /// Which part of an outer launch or of a job array such a launcher is.
-    pub(crate) part: Option<String>,
+    /// Which part of an outer launch or of a job array its job is.
+    pub(crate) part: Part,
     /// Its working folder.
     pub(crate) folder: Option<String>,
     /// The scheduler's id for the job in which it runs.
@@ -35,14 +36,26 @@ impl LaunchMarks {
     pub fn here(own_ranks: Range<usize>, size: usize, store: Option<&Path>) -> LaunchMarks {
         let variables = Variables::from_iter(std::env::vars_os());
         let is_whole = own_ranks.len() == size;
+        let enclosing = enclosing(&variables, false);
+        // One outer launch starts the launchers of a job on several machines, so their ranks in it name no part.
+        let part = match own_ranks.len() {
+            0 => Part::OfJob,
+            _ if is_whole => enclosing.part(1),
+            _ => enclosing.outer_part,
+        };
         LaunchMarks {
             is_whole,
-            part: enclosing(&variables, false).part(1).filter(|_| is_whole),
+            part,
             folder: std::env::current_dir().ok().map(|it| it.display().to_string()),
             allocation: Enclosing::allocation(&variables).filter(|_| !own_ranks.is_empty()),
             own_ranks,
             store: store.map(|it| it.components().as_path().display().to_string()),
         }
+    }
+
+    /// Those of a declared replacement, which takes the marks of the job that it meets.
+    pub fn of_replacement() -> LaunchMarks {
+        LaunchMarks { part: Part::OfJob, ..LaunchMarks::default() }
     }
 
     /// The variable that carries them, and its value.
@@ -64,7 +77,7 @@ pub(super) fn read(text: Option<&str>) -> LaunchMarks {
 pub(super) fn enclosing(variables: &Variables, is_by_ours: bool) -> Enclosing {
     let mut enclosing = Enclosing::of_others(variables);
     let Some(mut words) = variables.get(LAUNCH).map(|it| it.split(' ')) else { return enclosing };
-    enclosing.our_launch = words.next().map(Into::into);
+    (enclosing.is_launched, enclosing.our_launch) = (true, words.next().map(Into::into));
     let number = |text: Option<&str>| text?.parse().ok();
     enclosing.places.retain(|_| !is_by_ours);
     enclosing.places.extend(number(variables.get(LAUNCHED_RANK)).zip(number(words.next())));

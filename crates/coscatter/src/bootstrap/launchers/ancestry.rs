@@ -21,10 +21,26 @@ pub(crate) fn ancestors() -> impl Iterator<Item = String> {
     std::iter::successors(field("self", "PPid:"), |pid| field(pid, "PPid:"))
 }
 
+/// A field of a process's `stat`, by its number in proc(5).
+fn statistic(pid: &str, number: usize) -> Option<String> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    Some(String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(number - 3)?.to_owned())
+}
+
 /// When a process started, in ticks since the boot.
 pub(crate) fn started_at(pid: &str) -> Option<String> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    Some(String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned())
+    statistic(pid, 22)
+}
+
+/// A name that no other process has, on any machine or after any boot.
+pub(crate) fn lasting_name(pid: &str) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{boot} {pid} {}", started_at(pid)?))
+}
+
+/// Whether a process leads a session that has a terminal.
+pub(super) fn has_own_terminal(pid: &str) -> bool {
+    statistic(pid, 6).is_some_and(|session| session == pid) && statistic(pid, 7).is_some_and(|it| it != "0")
 }
 
 pub(super) fn command_line(pid: &str) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! Finds the launchers' daemons among this process's ancestors.
 
-use super::ancestry::{ancestors, command_line, field, is_running_rank, program_name, started_at};
+use super::ancestry::{ancestors, command_line, field, program_name};
 use super::claim::Variables;
 use super::known::{LAUNCHERS, SUPERVISOR};
 
@@ -49,28 +49,6 @@ impl Nearest {
         }
         None
     }
-
-    /// For a process with no launcher's variables: the daemon's launcher, if the process may be one of several ranks
-    /// of it. Below a rank that has joined, it is only a subprocess.
-    pub(super) fn launcher_of_several(&self) -> Option<&'static str> {
-        let Daemon::OfRanks(daemon) = self.daemon else { return None };
-        let launcher = LAUNCHERS.iter().find(|it| it.daemons.contains(&daemon))?;
-        let is_alone = (launcher.read)(&self.handed_down).is_some_and(|claim| claim.is_alone());
-        (!is_alone && !ancestors_below_launcher().any(|pid| is_running_rank(&pid))).then_some(launcher.name)
-    }
-}
-
-/// Names the process that `coscatter run` has started as a rank, or else the nearest other launcher: this one, or an
-/// ancestor. No other process has that name, on any machine or after any boot.
-pub(crate) fn launched_process() -> Option<String> {
-    let line = Vec::from_iter([std::process::id().to_string()].into_iter().chain(ancestors()));
-    let started = line.windows(2).filter_map(|pair| match Daemon::of(&pair[1])? {
-        Daemon::OfRanks(daemon) => Some((daemon != SUPERVISOR, &pair[0])),
-        Daemon::OfScript => None,
-    });
-    let (_, pid) = started.min_by_key(|(is_by_other, _)| *is_by_other)?;
-    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{boot} {pid} {}", started_at(pid)?))
 }
 
 /// The ancestors that may be ranks. A launcher is none, and has thousands of descriptors.

@@ -2,6 +2,7 @@
 
 use super::claim::Variables;
 use super::known::LAUNCHERS;
+use crate::store::Part;
 
 /// Schedulers' ids for a job, and for a task of an array.
 const ALLOCATIONS: &[&str] = &["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"];
@@ -13,7 +14,9 @@ pub(crate) struct Enclosing {
     /// The rank and the size that each launcher has given.
     pub places: Vec<(usize, usize)>,
     /// The part that all of those are of something larger, such as a job array.
-    pub outer_part: Option<String>,
+    pub outer_part: Part,
+    /// Some launcher has given a rank, with or without a size.
+    pub is_launched: bool,
     /// The id of the nearest `coscatter run`.
     pub our_launch: Option<String>,
 }
@@ -21,19 +24,28 @@ pub(crate) struct Enclosing {
 impl Enclosing {
     /// What the variables of other launchers than ours say.
     pub fn of_others(variables: &Variables) -> Enclosing {
-        let claims = LAUNCHERS.iter().filter_map(|launcher| (launcher.read)(variables));
-        let places = claims.filter_map(|it| Some((it.rank.number().ok()?, it.size?.number().ok()?)));
+        let claims = Vec::from_iter(LAUNCHERS.iter().filter_map(|launcher| (launcher.read)(variables)));
+        let places =
+            claims.iter().filter_map(|it| Some((it.rank.number().ok()?, it.size.as_ref()?.number().ok()?)));
+        let mut places = Vec::from_iter(places);
+        if places.is_empty() {
+            // A launcher that tells no size may have started a second rank.
+            places.extend(claims.iter().find_map(|it| Some((it.rank.number().ok()?, 2))));
+        }
         // LSF and Grid Engine set theirs outside arrays too.
         let mut tasks = ARRAY_TASKS.iter().filter_map(|&name| Some((name, variables.get(name)?)));
         let task = tasks.find(|it| !matches!(it, ("LSB_JOBINDEX", "0") | (_, "undefined")));
-        let outer_part = task.map(|(_, task)| format!("task-{task}"));
-        Enclosing { places: places.collect(), outer_part, our_launch: None }
+        let outer_part = task.map_or(Part::Whole, |(_, task)| Part::Named(format!("task-{task}")));
+        Enclosing { places, outer_part, is_launched: !claims.is_empty(), our_launch: None }
     }
 
-    /// Tells a world of `size` ranks from those that may run beside it. There is nothing if it has all the ranks there are.
-    pub fn part(&self, size: usize) -> Option<String> {
-        let rank = self.rank_among_more_than(size).map(|rank| format!("rank-{rank}"));
-        self.outer_part.iter().cloned().chain(rank).reduce(|outer, inner| format!("{outer}.{inner}"))
+    /// Tells a world of `size` ranks from those that may run beside it.
+    pub fn part(&self, size: usize) -> Part {
+        match (&self.outer_part, self.rank_among_more_than(size)) {
+            (Part::Named(outer), Some(rank)) => Part::Named(format!("{outer}.rank-{rank}")),
+            (_, Some(rank)) => Part::Named(format!("rank-{rank}")),
+            (outer, None) => outer.clone(),
+        }
     }
 
     pub fn rank_among_more_than(&self, size: usize) -> Option<usize> {

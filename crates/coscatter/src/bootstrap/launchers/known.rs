@@ -51,6 +51,16 @@ pub(super) const LAUNCHERS: &[Launcher] = &[
     Launcher { is_convention: true, ..launcher("a PMIx launcher", OPEN_MPI, pmix) },
 ];
 
+/// The parents of ranks under the launchers that have no `daemons`: programs, or Python's scripts and modules.
+/// They only show that a process whose environment was cleared may be a rank.
+pub(super) const AGENTS: &[(&str, &[&str])] = &[
+    ("torchrun", &["torchrun", "torch.distributed.run", "torch.distributed.launch"]),
+    ("DeepSpeed", &["deepspeed.launcher.launch"]),
+    ("jsrun", &["jsmd"]),
+    ("aprun", &["apinit", "apshepherd"]),
+    ("a PMI launcher", &["pmi_proxy"]),
+];
+
 fn ours(variables: &Variables) -> Option<Claim> {
     let claim = variables.claim(LAUNCHED_RANK, Some("COSCATTER_SIZE"))?;
     (variables.get("COSCATTER_RANK") == Some(&claim.rank.value)).then_some(claim)

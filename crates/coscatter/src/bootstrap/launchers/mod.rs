@@ -10,18 +10,20 @@ mod daemon;
 mod enclosing;
 mod known;
 mod launch;
+mod launched;
 mod nesting;
 mod script;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use ancestry::{LOCATOR, ancestors, started_at};
+pub(crate) use ancestry::{LOCATOR, ancestors, lasting_name, started_at};
 pub(crate) use claim::Variables;
-pub(crate) use daemon::{Nearest, ancestors_below_launcher, launched_process};
+pub(crate) use daemon::{Nearest, ancestors_below_launcher};
 pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
+pub(crate) use launched::launched_process;
 pub(crate) use script::{Script, change};
 
 use crate::error::{Error, Result};
@@ -79,7 +81,7 @@ impl Placement {
                 home: variables.get("HOME").map(PathBuf::from),
             });
         } else if !variables.has("COSCATTER_SIZE") {
-            placement.not_alone = nearest.and_then(Nearest::launcher_of_several).map(|launcher| {
+            placement.not_alone = launched::launcher_of_several(nearest).map(|launcher| {
                 let problem = format!(
                     "is needed, since this process runs under {launcher} and has none of its variables, as after `env \
                      -i` or `sudo`; pass those on, or set COSCATTER_RANK=0 and COSCATTER_SIZE=1 for a world of one"

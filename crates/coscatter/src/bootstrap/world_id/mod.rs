@@ -6,13 +6,13 @@
 
 mod used;
 
-pub use used::remove_stale_ids;
+pub use crate::os::notes::remove_stale_ids;
 
 use crate::bootstrap::config::{Config, is_broadcast_copy};
-use crate::bootstrap::launchers::{Script, change, launched_process};
+use crate::bootstrap::launchers::{Script, change, lasting_name, launched_process};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
-use crate::store::Applicant;
+use crate::store::{Applicant, Attempt};
 use coscatter_base::WorldId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -55,7 +55,7 @@ impl Joining {
         let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
         let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
         let in_store = (name, count((ranks, &config.store), name, config.restarts).count);
-        let mut joining = Joining { applicant: applicant(config), in_store, ..Joining::default() };
+        let mut joining = Joining { applicant: applicant(config, name), in_store, ..Joining::default() };
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
             return Ok(joining);
         };
@@ -105,18 +105,20 @@ impl Joining {
     }
 }
 
-fn applicant(config: &Config) -> Applicant {
-    let enclosing = &config.enclosing;
-    // The one task of another launcher may be a shell, in which the user starts a job again and again.
-    let is_launched = enclosing.our_launch.is_some() || enclosing.rank_among_more_than(1).is_some();
+fn applicant(config: &Config, name: u64) -> Applicant {
     let is_first_of_size = count((&config.store, config.size), 0, 0).is_first;
     let is_resized_in_place = !count(&config.store, 0, 0).is_first && is_first_of_size && config.resize;
-    let process = (is_launched && !is_resized_in_place).then(launched_process).flatten();
+    let is_compared = config.store.is_some() && config.enclosing.is_launched && !is_resized_in_place;
+    let attempt = is_compared.then(launched_process).flatten().and_then(|pid| {
+        let attempt = Attempt { start: digest(lasting_name(&pid)?), name, restarts: config.restarts };
+        let store = std::path::absolute(config.store.as_ref()?).ok()?;
+        Some((attempt, used::notes_of(&pid).note(digest((store, config.rank, name)))))
+    });
     Applicant {
         job: config.job.clone(),
         world: config.world.clone(),
-        part: enclosing.part(config.size),
-        start: process.map(|it| digest((it, config.restarts))),
+        part: config.enclosing.part(config.size),
+        attempt,
         has_own_folder: config.launchers_folder().is_some(),
     }
 }

@@ -1,46 +1,37 @@
 //! The ids that a launched rank has used. A launcher may start a script, which runs one process after another.
 //!
-//! Each use is an empty file, so it needs no room, and its name has a digest under the job's key, so no other user can
-//! take it first. The name also says which script it is, since a launcher's id for a job can recur.
+//! Each use is a note, whose name has a digest under the job's key, so no other user can take it first. The name also
+//! says which script it is, since a launcher's id for a job can recur.
 
 use crate::bootstrap::launchers::{Script, started_at};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
-use rustix::fs::{CWD, FileType, Mode, mknodat};
+use crate::os::notes::{FOLDER, Notes};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{Pid, geteuid, test_kill_process};
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-
-/// It is local, never hangs, and is the same whatever a case sets `TMPDIR` to.
-const FOLDER: &str = "/dev/shm";
 
 /// Gives nothing if the rank has had `id` before, or has been refused any id of that `name`. Otherwise says whether it
 /// has a script, which may run other cases.
 ///
 /// A process's later ids need no record: one that follows it would be refused the first.
 pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: bool) -> Result<Option<bool>> {
-    let ours = own_prefix(script);
-    let [refusal, record] = [name, id].map(|it| Path::new(FOLDER).join(format!("{ours}{it:016x}")));
-    let create = |file: &Path| mknodat(CWD, file, FileType::RegularFile, Mode::empty(), 0);
+    let notes = own_notes(script);
+    let [refusal, record] = [name, id].map(|it| notes.note(it));
     // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
     let outcome = if refusal.exists() {
         Err(Errno::EXIST)
     } else if script.is_some() && is_first {
-        remove_stale_ids();
-        create(&record)
+        record.create()
     } else if record.exists() {
         Err(Errno::EXIST)
     } else {
         Ok(())
     };
     match outcome {
-        Ok(()) => Ok(Some(script.is_some() || names().any(|name| name.starts_with(&ours)))),
+        Ok(()) => Ok(Some(script.is_some() || notes.has_any())),
         Err(Errno::EXIST) => {
             // If there is no inode for this, there is none for the next try's record either.
-            let _ = create(&refusal);
+            let _ = refusal.create();
             Ok(None)
         }
         Err(error) => {
@@ -55,13 +46,15 @@ pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: b
 
 /// Whether an earlier process of this rank's script has used an id.
 pub(super) fn has_any(script: Option<&Script>) -> bool {
-    let ours = own_prefix(script);
-    names().any(|name| name.starts_with(&ours))
+    own_notes(script).has_any()
 }
 
-fn own_prefix(script: Option<&Script>) -> String {
-    let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone());
-    format!("{}{pid}-{}-", prefix(), started_at(&pid).unwrap_or_default())
+fn own_notes(script: Option<&Script>) -> Notes {
+    notes_of(&script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone()))
+}
+
+pub(super) fn notes_of(pid: &str) -> Notes {
+    Notes::of(pid, &started_at(pid).unwrap_or_default())
 }
 
 /// Fails if a living process has `id`, as the rank has whose daemon or background job this is. The id is the name of a
@@ -76,26 +69,4 @@ pub(super) fn reserve(id: u64) -> Result<Option<CloseOnFork>> {
         return Err(Error::bad_setting("COSCATTER_RANK", problem));
     }
     Ok(Some(socket))
-}
-
-/// Removes the records of this user's scripts that have ended.
-pub fn remove_stale_ids() {
-    let prefix = prefix();
-    for name in names() {
-        let pid =
-            name.strip_prefix(&prefix).and_then(|it| Pid::from_raw(it.split('-').next()?.parse().ok()?));
-        if pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
-            let _ = fs::remove_file(Path::new(FOLDER).join(name));
-        }
-    }
-}
-
-/// A process id means something only in its own namespace, and containers may share the folder.
-fn prefix() -> String {
-    let namespace = fs::metadata("/proc/self/ns/pid").map_or(0, |it| it.ino());
-    format!("coscatter-id-{}-{namespace}-", geteuid().as_raw())
-}
-
-fn names() -> impl Iterator<Item = String> {
-    fs::read_dir(FOLDER).into_iter().flatten().flatten().filter_map(|it| it.file_name().into_string().ok())
 }

@@ -90,8 +90,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
         )
     };
     let Joining { id: world, is_one_of_several, follows_another, command, .. } = *joining;
-    let command =
-        command.map(|digest| coscatter_base::LaunchCommand { digest, has_history: !found.blocks.is_empty() });
+    let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, !found.blocks.is_empty()));
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(net_config(config, &settings, key, held_seeds))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));

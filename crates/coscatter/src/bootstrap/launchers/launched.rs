@@ -1,0 +1,55 @@
+//! Which process a launcher has started as this rank, and whether one has at all.
+//!
+//! No launcher needs a known name for this: its variables are in that process's environment, and not in its parent's.
+
+use super::ancestry::{ancestors, command_line, has_own_terminal, is_running_rank, program_name};
+use super::claim::Variables;
+use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
+use super::known::{AGENTS, LAUNCHERS, SUPERVISOR};
+use super::nesting::Innermost;
+use super::script::Script;
+
+/// The process that `coscatter run` has started as a rank, or else the innermost other launcher: this one, or an ancestor.
+///
+/// A launcher's only task is none if it has a shell on a terminal, as under `srun --pty`. In that the user starts one job after another.
+pub(crate) fn launched_process() -> Option<String> {
+    let line = Vec::from_iter([std::process::id().to_string()].into_iter().chain(ancestors()));
+    let by_ours = line.windows(2).find(|pair| Daemon::of(&pair[1]) == Some(Daemon::OfRanks(SUPERVISOR)));
+    if let Some(pair) = by_ours {
+        return Some(pair[0].clone());
+    }
+    let innermost = Innermost::find(&std::env::vars_os().collect(), Nearest::find().as_ref())?;
+    let pid = Script::find(innermost.launcher.name).map_or_else(|| line[0].clone(), |it| it.pid);
+    let mut scripts = line.iter().rev().skip_while(|it| **it != pid).filter(|it| **it != line[0]);
+    let is_interactive = innermost.claim.is_alone() && scripts.any(|it| has_own_terminal(it));
+    (!is_interactive).then_some(pid)
+}
+
+/// For a process with no launcher's variables: the launcher, if the process may be one of several ranks of it.
+/// Below a rank that has joined, it is only a subprocess.
+pub(super) fn launcher_of_several(nearest: Option<&Nearest>) -> Option<&'static str> {
+    if ancestors_below_launcher().any(|pid| is_running_rank(&pid)) {
+        return None;
+    }
+    for pid in ancestors_below_launcher() {
+        if let Some(launcher) = agent(&pid) {
+            return Some(launcher);
+        }
+        if let Some(it) = Variables::of_process(&pid).and_then(|it| Innermost::find(&it, nearest)) {
+            return (!it.claim.is_alone() || it.rival.is_some()).then_some(it.launcher.name);
+        }
+    }
+    let Nearest { daemon: Daemon::OfRanks(daemon), handed_down } = nearest? else { return None };
+    let launcher = LAUNCHERS.iter().find(|it| it.daemons.contains(daemon))?;
+    (launcher.read)(handed_down).is_none_or(|claim| !claim.is_alone()).then_some(launcher.name)
+}
+
+/// The launcher whose program a process runs, or under Python, whose script or module.
+fn agent(pid: &str) -> Option<&'static str> {
+    let command_line = String::from_utf8_lossy(&command_line(pid)).into_owned();
+    let mut files =
+        command_line.split('\0').filter(|it| !it.starts_with('-')).filter_map(|it| it.rsplit('/').next());
+    let name =
+        if files.next()?.starts_with("python") { files.next()?.to_owned() } else { program_name(pid)? };
+    AGENTS.iter().find(|(_, names)| names.contains(&&*name)).map(|(launcher, _)| *launcher)
+}
