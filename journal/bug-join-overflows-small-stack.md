@@ -1,11 +1,13 @@
 # A stored job's join overflowed a stack of 32 KiB
 
-**Found by** the bindings' tests, on a debug build, before any release had it.
+**Found by** the bindings' tests, three times, before any release had it.
 
-**How it showed.** SIGSEGV while the local socket was named.
+**How it showed.** SIGSEGV while the local socket was named, or the store's thread was started.
 
-**Cause.** The frame that starts the engine had reached 8 KiB. Which change tipped it over was not traced.
+**Cause.** One frame of 8 KiB had room for all the parts of the engine, and lay under the calls that made them. Each mend left under 100 bytes, so the next new field overflowed again.
 
-**Fix.** Its large values are boxed one by one, and the key's hasher has a frame of its own. The margin that is left was not measured.
+**Fix.** Each large part is made in a frame of its own, and comes back in a box (`os/stack.rs`). On a painted stack, a debug build's join from C now touches 26,280 bytes, with glibc's own 4 KiB, and before that 32,680.
+
+**Not chosen:** the whole join on a stack of the library's. The program's signal handlers would run on that, or be blocked for as long as a disk hangs.
 
 **Test.** `test_hosts[a_small_stack_is_enough]`, unchanged.

@@ -71,7 +71,7 @@ impl World {
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
-        let config = config.completed()?;
+        let config = crate::os::stack::boxed(|| config.completed())?;
         World::finish_join(&config, World::start_join(&config)?)
     }
 
@@ -84,7 +84,7 @@ impl World {
         size: usize,
         mut allgather: impl FnMut(&[u8], &mut [u8]) -> std::io::Result<()>,
     ) -> Result<World> {
-        let config = Config::introduce(config, rank, size, &mut allgather)?;
+        let config = crate::os::stack::boxed(|| Config::introduce(config, rank, size, &mut allgather))?;
         World::finish_join(&config, Config::share_start(World::start_join(&config), size, allgather)?)
     }
 

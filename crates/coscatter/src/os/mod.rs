@@ -12,5 +12,6 @@ pub(crate) mod notes;
 pub(crate) mod private;
 pub(crate) mod signals;
 pub(crate) mod spare;
+pub(crate) mod stack;
 pub(crate) mod threads;
 pub(crate) mod user;

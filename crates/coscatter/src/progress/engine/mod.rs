@@ -20,6 +20,7 @@ use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::observe::Observer;
 use crate::os::logs::Logs;
+use crate::os::stack::boxed;
 use crate::os::threads;
 use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Found;
@@ -68,12 +69,32 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     fork::count_forks();
     let key = config.key.clone().unwrap_or_else(Key::random);
     let is_stored = settings.job_config.durability == Durability::Stored;
-    let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
     let mut held_seeds = HeldSeeds::default();
     // Seeds that are free are held while the store opens. A predecessor's are free once its lock is ours.
-    let (folder, opened, found, beside) = if is_stored {
-        let Opened { folder, store, found, beside } =
-            *opening::open(config, &settings, &key, joining, &mut held_seeds)?;
+    let opened =
+        is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds)).transpose()?;
+    let observer = boxed(|| Observer::new(config, &key))?;
+    let net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
+    set_going(config, settings, joining, Parts { opened, observer, net, subscriber, clock, wall_clock })
+}
+
+/// What an engine is made of.
+struct Parts {
+    opened: Option<Box<Opened>>,
+    observer: Box<Observer>,
+    net: Box<Net>,
+    subscriber: tracing::Dispatch,
+    clock: Clock,
+    wall_clock: Duration,
+}
+
+#[inline(never)] // Its frame is large, and the caller's stack may be small.
+fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Parts) -> Result<Running> {
+    let Parts { opened, observer, net, subscriber, clock, wall_clock } = parts;
+    let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
+    let is_stored = opened.is_some();
+    let (folder, opened, found, beside) = if let Some(opened) = opened {
+        let Opened { folder, store, found, beside } = *opened;
         (Some(folder), Some(store), found, beside)
     } else {
         (
@@ -91,8 +112,6 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     };
     let Joining { id: world, is_one_of_several, follows_another, command, .. } = *joining;
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, !found.blocks.is_empty()));
-    let observer = Observer::new(config, &key)?;
-    let net = Net::bind(net_config(config, &settings, key, held_seeds))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
     let stack = callers_stack()?;
@@ -109,7 +128,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let engine_requests = requests.clone();
     // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
     // One box for all would first be put together on that stack.
-    let (boot, net, observer, folder) = (Box::new(boot), Box::new(net), Box::new(observer), Box::new(folder));
+    let (boot, folder) = (Box::new(boot), Box::new(folder));
     let thread = threads::spawn("coscatter", move || {
         let (boot, net, observer, folder) = (*boot, *net, *observer, *folder);
         let mut logs = Logs::share(subscriber);

@@ -9,6 +9,7 @@ use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
+use crate::os::stack::boxed;
 use crate::os::threads;
 use crate::store::{Found, Store, await_release};
 use crate::transport::{HeldSeeds, StandIn};
@@ -31,6 +32,7 @@ pub(super) struct Opened {
 /// `seeds` gets those that this rank has held throughout.
 ///
 /// The result is boxed, since each frame of the channel has room for copies of it, and the caller's stack may be small.
+#[inline(never)]
 pub(super) fn open(
     config: &Config,
     settings: &Settings,
@@ -41,7 +43,7 @@ pub(super) fn open(
     *seeds = HeldSeeds::take(config.interface.as_deref(), &config.seeds);
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, its_key, subscriber) =
-        (Box::new(config.clone()), key.clone(), tracing::dispatcher::get_default(Clone::clone));
+        (boxed(|| Ok(config.clone()))?, key.clone(), tracing::dispatcher::get_default(Clone::clone));
     let joining = Box::new(joining.clone());
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
@@ -56,10 +58,7 @@ pub(super) fn open(
         if age < STAND_IN_AFTER {
             left = left.min(STAND_IN_AFTER - age);
         } else if let (Some(stand_in), _locator) = stand_in.get_or_insert_with(|| {
-            (
-                StandIn::bind(super::net_config(config, settings, key.clone(), std::mem::take(seeds))),
-                wear_locator(config),
-            )
+            (stand_in_at(std::mem::take(seeds), config, settings, key), wear_locator(config))
         }) {
             stand_in.turn(std::mem::take(&mut left).min(STAND_IN_TURN));
         }
@@ -84,6 +83,11 @@ pub(super) fn open(
             }
         }
     }
+}
+
+#[inline(never)] // Most joins need no room for it on their stack.
+fn stand_in_at(seeds: HeldSeeds, config: &Config, settings: &Settings, key: &Key) -> Option<Box<StandIn>> {
+    StandIn::bind(super::net_config(config, settings, key.clone(), seeds)).map(Box::new)
 }
 
 fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
