@@ -59,7 +59,8 @@ pub struct Caller {
     pid: Pid,
     rank: Rank,
     pub has_joined: bool,
-    /// When its join last fetched part of a block.
+    /// When its join first fetched part of a block, and when it last did.
+    pub first_fetched_at: Option<Time>,
     pub fetched_at: Time,
     pub commit_state: Arc<CommitState>,
     /// The number of the next call, or 0 before the first commit state.
@@ -247,6 +248,9 @@ impl Caller {
         let (rng, terms) = (&mut around.agenda.rng, around.judge.checkpoints.terms.entry(self.next));
         let mut terms = terms.or_insert_with(|| Terms::draw(rng, &self.commit_state)).clone();
         let mut items = terms.draw_items(rng, around.scenario);
+        if let Some(sizes) = &around.judge.checkpoints.prescribed {
+            (terms.item_bytes, items) = (1, vec![0; sizes.get(&self.rank).copied().unwrap_or(0)]);
+        }
         let (is_bad, items) = (blunders && terms.blunder(rng, &mut items), Arc::<[u8]>::from(items));
         let call = terms.call(items.clone(), receipt);
         (call, if is_bad { Submission::BadInput } else { Submission::Checkpoint(terms, items) })

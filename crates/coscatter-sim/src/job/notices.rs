@@ -35,6 +35,7 @@ impl Job {
             }
             Notice::CommitState(commit_state) => self.hear_commit_state(pid, commit_state)?,
             Notice::CatchingUp => {
+                process.caller.first_fetched_at.get_or_insert(now);
                 process.caller.fetched_at = now;
                 return Ok(());
             }

@@ -14,6 +14,10 @@ use std::ops::Range;
 pub struct Checkpoints {
     /// The first caller of a round draws them for all.
     pub terms: BTreeMap<Round, Terms>,
+    /// The bytes in each rank's last call of each round that was one.
+    pub sizes: BTreeMap<Round, BTreeMap<Rank, usize>>,
+    /// The bytes that each rank is to save from now on, in place of what it draws.
+    pub prescribed: Option<BTreeMap<Rank, usize>>,
     /// No later round is one.
     pub until: Option<Round>,
     /// The umpire has ordered the last restores, and waits until none is open.

@@ -233,6 +233,8 @@ impl Judge {
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
         if let Submission::Scatter(_, batch) | Submission::Gather(_, batch) = &call {
             self.counts.entry(round).or_default().insert(rank, batch.cells.len());
+        } else if let Submission::Checkpoint(_, items) = &call {
+            self.checkpoints.sizes.entry(round).or_default().insert(rank, items.len());
         }
         let calls = self.calls.entry(round).or_default();
         let standing = |pid: Pid| (!self.beaten.contains(&pid), pid);

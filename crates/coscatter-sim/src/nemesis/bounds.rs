@@ -83,7 +83,7 @@ impl Nemesis {
     }
 
     /// A job that a user could run gets the promised time and no more. Under a smaller budget a round can take
-    /// seconds with no fault at all, so there the rounds that are waited for are allowed their own time too.
+    /// seconds with no fault at all, so there the fetch and the awaited rounds are allowed their own time too.
     pub(super) fn check_recovery(&mut self, job: &mut Job, recovery: Recovery) -> Result<()> {
         if job.judge.recoveries >= recovery.enough {
             self.plan(job, Duration::ZERO, Step::Aim);
@@ -94,17 +94,25 @@ impl Nemesis {
             let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
             let committed = Some(job.judge.last_commit).filter(|&round| round > recovery.after);
             for round in committed.into_iter().chain([decided.next()]) {
-                allowed += Trial::time_undisturbed(&job.scenario, job.judge.shape_as_called(round))?;
+                allowed += Trial::time_undisturbed(job, round)?;
             }
+            allowed += time_of_fetch(job, recovery.due - RESTART_BOUND);
         }
         let left = (recovery.due + allowed).saturating_sub(job.agenda.now);
         ensure!(
             !left.is_zero(),
-            "promise 9: no commit within {RESTART_BOUND:?}, plus {allowed:.3?} for the rounds"
+            "promise 9: no commit within {RESTART_BOUND:?}, plus {allowed:.3?} for the fetch and the rounds"
         );
         self.plan(job, left, Step::ExpectCommit(recovery));
         Ok(())
     }
+}
+
+/// For how long after `since` records went on coming to a joining rank, but no more than the checkpoint needs.
+fn time_of_fetch(job: &Job, since: Time) -> Duration {
+    let callers = job.judge.witnesses.iter().map(|witness| &job.processes[witness.pid].caller);
+    let times = callers.filter_map(|it| it.fetched_at.checked_sub(it.first_fetched_at?.max(since)));
+    times.max().unwrap_or_default().min(job.time_to_fetch_checkpoint())
 }
 
 pub(super) fn expect_blame(job: &Job, victims: &[Rank], after: Round) -> Result<()> {
@@ -143,7 +151,7 @@ mod tests {
         };
         let [empty, large] = [0, 10_000].map(|writes| {
             let shape = Shape::sum(Pattern::Towards(0), writes, 30_000, scenario.size());
-            super::Trial::time_undisturbed(&scenario, shape).unwrap()
+            super::Trial::time_exchange(scenario.clone(), shape).unwrap()
         });
         assert!(large > 2 * empty, "{large:?} against {empty:?}");
     }

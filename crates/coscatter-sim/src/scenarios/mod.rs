@@ -1,6 +1,7 @@
 //! Tidewater's bad step on very many hosts, with small inputs: what it costs each rank and each link.
 
 pub mod counts;
+mod undisturbed;
 
 use crate::agenda::{Due, ms, us};
 use crate::disk::{Disk, Fate};
@@ -127,23 +128,6 @@ impl Trial {
             job.processes.iter().all(|process| process.caller.has_joined)
         })?;
         Ok(trial)
-    }
-
-    /// How long a round of this `shape` takes in a job like `scenario`'s, but with no faults.
-    ///
-    /// That job has the same bugs, planted or not. An empty round goes first, or a slow start would excuse a slow restart.
-    pub(crate) fn time_undisturbed(scenario: &Scenario, shape: Shape) -> Result<Duration> {
-        let habits = Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() };
-        // With patterns, callers would keep the empty round's indices, and the timed round would be empty too.
-        let mut trial = Trial::start(Scenario { habits, has_patterns: false, ..scenario.clone() })?;
-        let no_writes = (0..scenario.size() as u32).map(|rank| (Rank(rank), 0)).collect();
-        trial.job.judge.prescribe(Round(1), shape.with_counts(no_writes));
-        trial.job.judge.prescribe(Round(2), shape);
-        let empty = trial.call();
-        trial.commit(empty)?;
-        let (start, round) = (trial.now(), trial.call());
-        trial.commit(round)?;
-        Ok(trial.now() - start)
     }
 
     /// What `rank` has on its disk after another job like `scenario`'s has committed two rounds.

@@ -45,3 +45,19 @@ fn a_fetch_that_has_stopped_is_allowed_no_more_time() {
     let (verdict, time) = verdict(ms(3000));
     assert!(verdict.unwrap_err().to_string().contains("stuck") && time < ms(41_500), "{time:?}");
 }
+
+/// On the only host it took milliseconds. Now all copies cross narrow connections.
+#[test]
+fn a_checkpoint_is_allowed_about_the_time_that_it_takes_after_a_rank_has_moved() {
+    let mut scenario = idle(vec![0; 6], Policy::Direct, 128 << 10);
+    scenario.hardware = Hardware { latency: ms(2), socket_bytes: 1024, ..scenario.hardware };
+    let mut trial = Trial::start(Scenario { checkpoint_percent: 100, ..scenario }).unwrap();
+    trial.job.kill(5);
+    let pid = trial.start_afresh(5, 1);
+    trial.until("the join", |job| job.processes[pid].caller.has_joined).unwrap();
+    trial.pass(ms(100));
+    let (start, round) = (trial.now(), trial.call());
+    trial.commit(round).unwrap();
+    let (took, allowed) = (trial.now() - start, Trial::time_undisturbed(&mut trial.job, round).unwrap());
+    assert!((took / 2..took * 2).contains(&allowed), "{allowed:?} for a round of {took:?}");
+}
