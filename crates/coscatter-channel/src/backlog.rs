@@ -31,6 +31,8 @@ impl Timing {
 pub(super) struct Backlog {
     /// What is left of each message, and whether its acknowledgement is needed soon.
     pub held: VecDeque<(Bytes, bool)>,
+    /// One of them may be a reply to a read.
+    pub has_reply: bool,
     /// A part of the first has been sent.
     pub is_cut: bool,
     pub in_flight: usize,

@@ -11,6 +11,7 @@ mod clock;
 mod frame;
 mod hedge;
 mod inlet;
+mod lull;
 mod mail;
 mod outlet;
 mod peer;
@@ -293,6 +294,9 @@ impl Channels {
         let (from, is_far) = (header.from.0, self.is_far(header.from.0));
         let host = self.roster.as_ref().map(|it| it.topology().host(from));
         self.allow_for_queue(now, header, wait);
+        if self.throttle.lull.is_for(from) {
+            self.end_lull();
+        }
         // A hedged frame comes by several ways, and any of them may lead back no longer. So each gets its acknowledgement.
         if header.kind == Kind::Control && self.peers.get(&from)?.came_by != header.way {
             self.acknowledge(from);

@@ -13,6 +13,7 @@ use super::backlog::{Backlog, Timing};
 use super::clock::Wait;
 use super::frame::{HEADER_BYTES, Header, Kind};
 use super::inlet::{self, Inlet};
+use super::lull::Lull;
 use super::outlet::Outlet;
 use super::peer::{Lane, Peer, Unacked};
 use super::window::{FRAGMENT_BYTES, OPEN_S, PACKET_BYTES, Trip};
@@ -65,6 +66,7 @@ pub(super) struct Throttle {
     /// That of the last frame to be acknowledged.
     last_wait: Duration,
     pub inlet: Inlet,
+    pub lull: Lull,
 }
 
 impl Throttle {
@@ -141,6 +143,9 @@ impl Throttle {
     ) -> Trip {
         backlog.took = now.saturating_sub(timing.at);
         self.last_wait = header.wait.least.min(backlog.took);
+        if self.is_queued() {
+            self.lull.note_queue(now);
+        }
         let (took_s, wait_s) = (backlog.took.as_secs_f64(), self.last_wait.as_secs_f64());
         let trip =
             Trip { sent_at: timing.at, bytes: bytes as f64, took_s, wait_s, is_vague: header.wait.is_vague };
@@ -170,6 +175,9 @@ impl Throttle {
         wait: Wait,
     ) {
         self.inlet.add(now, host, bytes, wait.least);
+        if wait.least > QUEUED {
+            self.lull.note_queue(now);
+        }
         let guessed_bytes = bytes as f64 * (GUESSED_S / wait.least.as_secs_f64()).min(GUESSED_FRAMES);
         backlog.wait = wait;
         backlog.window.guess((guessed_bytes as usize).min(GUESSED_BYTES));
@@ -218,7 +226,7 @@ impl Channels {
     }
 
     /// Sends bulk to another host when the windows allow, and gives its number among such messages.
-    pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, eager: bool) -> Option<u32> {
+    pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, is_reply: bool) -> Option<u32> {
         let greets = self.open(to)?.came_from.is_none() && self.strangers.insert(to);
         let (backlog, throttle) = (&mut self.peers.get_mut(&to)?.backlog, &mut self.throttle);
         backlog.window.guess(throttle.first_peer_bytes);
@@ -226,7 +234,8 @@ impl Channels {
         let is_filling = throttle.kept_bytes > throttle.spare_bytes.min(throttle.budget_bytes) / FILLING;
         let number = backlog.given;
         backlog.given = number.wrapping_add(1);
-        backlog.held.push_back((payload, eager || is_filling || greets));
+        backlog.has_reply = is_reply || (backlog.has_reply && !backlog.held.is_empty());
+        backlog.held.push_back((payload, is_reply || is_filling || greets));
         throttle.enlist(to, backlog);
         // The rest waits for the next tick, so that a first window asks several peers, and not only one that may be slow.
         self.take_turn(now);
@@ -243,6 +252,16 @@ impl Channels {
         while self.take_turn(now) {}
     }
 
+    /// Lets bulk go on, if it has paused for the news of a death.
+    pub fn end_lull(&mut self) {
+        let throttle = &mut self.throttle;
+        if throttle.lull.end() {
+            for (_, rank) in std::mem::take(&mut throttle.resting) {
+                self.peers.entry(rank).and_modify(|peer| throttle.enlist(rank, &mut peer.backlog));
+            }
+        }
+    }
+
     /// Serves the next peer, if there is one and the outlet has room.
     fn take_turn(&mut self, now: Time) -> bool {
         let throttle = &mut self.throttle;
@@ -251,8 +270,10 @@ impl Channels {
         };
         let Some(Peer { backlog, .. }) = self.peers.get_mut(&to) else { return true };
         backlog.has_turn = false;
-        if now < backlog.rests_until {
-            throttle.resting.insert((backlog.rests_until, to));
+        let rests_until =
+            backlog.rests_until.max(if backlog.has_reply { now } else { throttle.lull.until() });
+        if now < rests_until {
+            throttle.resting.insert((rests_until, to));
         } else {
             self.send_fragment(now, to);
         }

@@ -71,6 +71,9 @@ impl Channels {
         let through = self.peers.iter().filter(|(rank, peer)| hop(**rank, peer) == Some(neighbour));
         for rank in through.map(|(rank, _)| *rank).collect::<Vec<_>>() {
             let Some(peer) = self.peers.get_mut(&rank) else { continue };
+            if refused && rank == neighbour && peer.gone_at(&self.timeouts).is_none() {
+                self.throttle.lull.begin(now, rank);
+            }
             peer.shake(now, refused && rank == neighbour);
             if refused && rank != neighbour {
                 peer.lose_relay(now);

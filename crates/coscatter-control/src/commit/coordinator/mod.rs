@@ -301,6 +301,7 @@ impl Coordinator {
             if let Some(called_at) = self.tally.called_at.filter(|_| is_commit) {
                 mail.channels.reprieve(mail.now, called_at);
             }
+            mail.channels.end_lull();
             self.inquiry.turn_to(commit_state.decided().next());
             self.tally = Votes { follows_unsaved: !may_vote_yes(&commit_state), ..Votes::default() };
             self.note_outcome(mail.now, &commit_state);

@@ -5,6 +5,7 @@ mod cuts;
 mod deep_tree;
 mod full_links;
 mod long_fetches;
+mod lulls;
 mod pauses;
 mod spinning;
 mod stalls;
