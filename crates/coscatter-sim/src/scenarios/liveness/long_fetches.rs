@@ -11,6 +11,7 @@ fn verdict(hangs_at: Duration) -> (Result<Ending>, Duration) {
     scenario.hardware = Hardware { latency: ms(20), socket_bytes: 1024, ..scenario.hardware };
     let mut trial =
         Trial::start(Scenario { checkpoint_percent: 100, timeout: ms(1000), ..scenario }).unwrap();
+    trial.job.judge.checkpoints.prescribed = Some((0..18).map(|rank| (Rank(rank), 110_000)).collect());
     let saved = trial.call();
     trial.job.judge.checkpoints.until = Some(saved);
     trial.commit(saved).unwrap();

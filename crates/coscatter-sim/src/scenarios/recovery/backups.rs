@@ -407,7 +407,7 @@ pub(super) fn restore_in(
     is_open: bool,
     test: impl Fn(&mut Trial, &[Image], &mut [Image]) -> Vec<Image>,
 ) -> Vec<Option<Stop>> {
-    let run = |delay: Duration| {
+    let run = |delay: Option<Duration>| {
         let mut trial = begin().declaring_every_loss();
         trial.pass(ms(100));
         let pids = trial.newest();
@@ -421,7 +421,12 @@ pub(super) fn restore_in(
             trial.advance().unwrap();
             backup = images(&trial);
         }
-        trial.pass_time(delay).unwrap();
+        match delay {
+            Some(delay) => trial.pass_time(delay).unwrap(),
+            // The very step in which it is decided, which the delays can miss.
+            None => trial
+                .step_until(|job| job.processes[pids[0]].node.as_ref().unwrap().status().decided == round),
+        }
         let mut stores = images(&trial);
         pids[2..].iter().for_each(|&pid| trial.job.kill(pid));
         trial.pass(ms(100));
@@ -453,7 +458,7 @@ pub(super) fn restore_in(
         assert_eq!(last_commit(&trial).unwrap().0, round, "a commit has been dropped, after {delay:?}");
         Some(stop)
     };
-    let stops = Vec::from_iter((0..80).map(|nth| us(250 * nth)).filter_map(run));
+    let stops = Vec::from_iter((0..80).map(|nth| Some(us(250 * nth))).chain([None]).filter_map(run));
     assert!(!stops.is_empty(), "the other host always heard it too");
     stops
 }
