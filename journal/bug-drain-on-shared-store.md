@@ -5,7 +5,6 @@
 **Cause.** The supervisor took any rank that ended for one that the job needs, even if it had never joined.
 
 **Fix.** [A move names processes](moves.md), and a launcher gives back a share that cannot join. That revokes the whole move, and fails a drain with a message. A spare goes back to waiting.
+On a shared store, the taker now [fences the old process](bug-batch-spare-shares-store.md), so the drain succeeds.
 
-**Test.** `test_a_drain_fails_and_the_job_goes_on_if_the_absorbers_share_the_drained_hosts_store` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.
-
-**Cost.** Such a drain still cannot succeed, since the old process holds its lock until it is superseded.
+**Tests.** `test_a_drain_to_absorbers_succeeds_and_the_host_can_return`, and for a share that cannot join `test_a_drained_host_stays_whole_if_only_one_of_two_absorbers_can_start_its_share`.

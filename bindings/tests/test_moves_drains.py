@@ -30,14 +30,6 @@ def test_a_drain_succeeds_only_once_its_host_can_be_switched_off(job):
     job.finish()
 
 
-def test_a_drain_fails_and_the_job_goes_on_if_the_absorbers_share_the_drained_hosts_store(job):
-    job.start([2] * 4, "--absorb", store="shared")
-    drain = job.drain("m3")
-    assert job.code(drain) == 1 and "stay on m3" in job.said(drain)
-    assert job.goes_on() == [f"m{rank // 2}" for rank in range(8)]
-    job.finish()
-
-
 def test_a_drained_host_stays_whole_if_only_one_of_two_absorbers_can_start_its_share(job):
     job.environment |= TIMEOUT
     job.start([2] * 3, "--absorb")

@@ -35,12 +35,10 @@ export COSCATTER_KEY
 # Without a spare, nobody would come for the ranks of a node that has ended.
 if [ "${SPARES:-0}" -gt 0 ]; then on_loss=(--no-kill --kill-on-bad-exit=0 --wait=0); else on_loss=(--no-kill=off --kill-on-bad-exit); fi
 
-# SLURM_NODEID differs between the nodes, so it is their shell that must expand it. A spare has a folder of its own,
-# since a node that hangs keeps its locks. Once no spare is left for a lost rank, --max-absence ends the job.
-# srun would inherit the --export and the number of tasks that sbatch was given.
+# SLURM_NODEID differs between the nodes, so it is their shell that must expand it. Once no spare is left for a lost rank,
+# --max-absence ends the job. srun would inherit the --export and the number of tasks that sbatch was given.
 srun --export=ALL --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
-    place=(--node "$SLURM_NODEID") spare=$((SLURM_NODEID - WORKERS))
-    [ $spare -lt 0 ] || place=(--spare ${COSCATTER_STORE:+--store "$COSCATTER_STORE/spare-$spare"})
+    if [ "$SLURM_NODEID" -lt "$WORKERS" ]; then place=(--node "$SLURM_NODEID"); else place=(--spare); fi
     exec coscatter run "${place[@]}" "$@"' - \
     --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 \
     --max-absence "${COSCATTER_JOIN_TIMEOUT:-300s}" -- "$@"

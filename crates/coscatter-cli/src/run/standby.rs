@@ -130,10 +130,11 @@ impl<'a> Standby<'a> {
         })
     }
 
-    /// Whom a rank that starts now is to greet beside the seeds.
-    pub fn contacts(&self) -> impl Iterator<Item = Note> {
+    /// For the ranks that start now: which have a lease, and whom to greet beside the seeds.
+    pub fn briefing(&self) -> impl Iterator<Item = Note> {
         let voters = Some(self.courier.voters().to_vec()).filter(|it| !it.is_empty()).map(Note::Voters);
-        voters.into_iter().chain(
+        let leased = self.running.iter().copied().filter(|&it| self.leases.is_joining(it)).collect();
+        [Note::Leased(leased)].into_iter().chain(voters).chain(
             Some(self.bookmark.reserve_seeds.clone()).filter(|it| !it.is_empty()).map(Note::ReserveSeeds),
         )
     }
@@ -181,6 +182,7 @@ impl<'a> Standby<'a> {
                 self.courier.add_seeds(&seeds);
                 self.change_bookmark(|it| it.reserve_seeds = seeds);
             }
+            Note::Leased(_) => {}
             Note::Closed => (self.has_closed, self.absence) = (true, None),
             Note::Joined(rank, name) => {
                 self.has_closed = false;

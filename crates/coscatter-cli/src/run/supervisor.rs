@@ -292,7 +292,7 @@ impl<'a> Job<'a> {
             self.ranks.clone_from(&ranks);
         }
         if let Some((logbook, standby)) = self.logbook.as_ref().zip(self.standby.as_ref())
-            && let Err(error) = standby.contacts().try_for_each(|note| logbook.tell(&note))
+            && let Err(error) = standby.briefing().try_for_each(|note| logbook.tell(&note))
         {
             self.output
                 .note(format_args!("cannot name the voters to the ranks, which will need a seed: {error}"));

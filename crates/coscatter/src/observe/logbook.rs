@@ -4,6 +4,7 @@
 //! The launcher holds a file in memory, to which ranks append. So no other user can reach it, and it ends with the launcher.
 //! A rank opens the launcher's descriptor, since a wrapper may have closed its own. In a container it has only its own.
 
+use crate::Config;
 use coscatter_base::{Incarnation, Rank, Roster};
 use coscatter_os::growing_a_file;
 use coscatter_os::standard_streams;
@@ -25,6 +26,8 @@ pub enum Note {
     Voters(Vec<SocketAddr>),
     /// Where the job meets, if no host of its seeds is left in it.
     ReserveSeeds(Vec<SocketAddr>),
+    /// The job is moving these ranks to the launcher, and no others.
+    Leased(Vec<Rank>),
     /// A process has begun an epoch under this name.
     Joined(Rank, Incarnation),
     /// A newer process has shut out the launcher's. To restart that would shut the newer out in turn.
@@ -94,14 +97,32 @@ pub(super) struct Entry {
     name: Option<Incarnation>,
 }
 
+/// Whether the job is moving this rank to its launcher, and no process has joined as that since.
+pub(crate) fn has_lease(config: &Config) -> bool {
+    Entry::of(config).is_some_and(|entry| {
+        parse(&entry.text()).fold(false, |had, note| match note {
+            Note::Leased(ranks) => ranks.contains(&entry.rank),
+            Note::Joined(rank, _) => had && rank != entry.rank,
+            _ => had,
+        })
+    })
+}
+
 impl Entry {
-    pub fn from_env() -> Option<Entry> {
+    pub fn of(config: &Config) -> Option<Entry> {
+        // The logbook is inherited by all that a rank starts, and is only for the launcher's own job.
+        config.start.as_ref().filter(|it| it.place == Some((config.rank, config.size)))?;
         let rank = Rank(std::env::var("COSCATTER_RANK").ok()?.parse().ok()?);
         Some(Entry { path: std::env::var_os(Logbook::VARIABLE)?.into(), rank, name: None })
     }
 
     pub fn note_superseded(&self) {
         self.append(&Note::Superseded(self.rank));
+    }
+
+    /// Another process has taken this one's store. That is a successor, unless this one has never joined.
+    pub fn note_ousted(&self) {
+        self.name.inspect(|_| self.note_superseded());
     }
 
     pub fn note_closed(&self) {
@@ -128,12 +149,15 @@ impl Entry {
 
     /// Those that were noted last.
     pub fn contacts(&self) -> Contacts {
-        let text = self.open().and_then(|file| io::read_to_string(file).ok()).unwrap_or_default();
-        parse(&text).fold(Contacts::default(), |known, note| match note {
+        parse(&self.text()).fold(Contacts::default(), |known, note| match note {
             Note::Voters(voters) => Contacts { voters, ..known },
             Note::ReserveSeeds(reserve_seeds) => Contacts { reserve_seeds, ..known },
-            Note::Joined(..) | Note::Superseded(_) | Note::Closed => known,
+            Note::Leased(_) | Note::Joined(..) | Note::Superseded(_) | Note::Closed => known,
         })
+    }
+
+    fn text(&self) -> String {
+        self.open().and_then(|file| io::read_to_string(file).ok()).unwrap_or_default()
     }
 
     fn open(&self) -> Option<File> {

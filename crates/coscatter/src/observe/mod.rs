@@ -26,5 +26,6 @@ pub use courier::Courier;
 pub use line::{Committed, Line, Place};
 pub use locator::{Job, groups_of_hidden_ranks, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
+pub(crate) use logbook::has_lease;
 pub use logbook::{Logbook, Note};
 pub(crate) use observer::Observer;

@@ -37,10 +37,7 @@ impl Observer {
             Recorder::start(folder.join(name))
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
-        // The list is inherited by all that a rank starts, and is only for the launcher's own job.
-        let is_launchers =
-            config.start.as_ref().is_some_and(|it| it.place == Some((config.rank, config.size)));
-        let for_launcher = Entry::from_env().filter(|_| is_launchers);
+        let for_launcher = Entry::of(config);
         Ok(Observer {
             rank: Rank(config.rank as u32),
             recorder,
@@ -51,6 +48,11 @@ impl Observer {
             checkpoint: None,
             _locator: locator::wear(config),
         })
+    }
+
+    /// Another process has taken this rank's store.
+    pub fn note_ousted(&self) {
+        self.for_launcher.iter().for_each(Entry::note_ousted);
     }
 
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {

@@ -55,7 +55,7 @@ impl Store {
         let record =
             path::open(&path, false).and_then(|it| entries::open_in(&it, names::JOB, OFlags::RDONLY));
         let record = JobRecord::read(record).unwrap_or_default();
-        let mut applicant = Applicant { attempt: None, ..self.claim.applicant.clone() };
+        let mut applicant = Applicant { attempt: None, has_lease: false, ..self.claim.applicant.clone() };
         applicant.job = record.map_or(applicant.job, |it| it.owner.job);
         let opened = Store::open(Place::Given(path), applicant);
         let (store, Found { id, location, saved, blocks, .. }) =

@@ -4,6 +4,7 @@
 //!
 //! Whoever can open a file can take its `flock`, so a rank also takes a *mark*: a write lock of `fcntl`'s, which needs write
 //! access. A lock without a mark is a stranger's, and the rank makes the next state file, which nobody else has open.
+//! So does a process to which the job is moving a rank, whoever has the lock: that may be a host which hangs.
 
 use super::entries::{is_on_network, open_in, state_names};
 use super::foreign::has_no_marks;
@@ -37,6 +38,14 @@ pub(super) struct Lock {
     pub is_new: bool,
 }
 
+/// Whose lock a start passes by.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ousts {
+    Nobody,
+    Strangers,
+    Anybody,
+}
+
 pub(super) enum Attempt {
     Taken(Lock),
     /// With the file that another process has, unless the folder has changed meanwhile.
@@ -45,15 +54,18 @@ pub(super) enum Attempt {
 
 impl Lock {
     /// Locks the highest state file, or makes the first.
-    pub fn attempt(directory: &File, ousts_strangers: bool, unmarked: &mut Unmarked) -> io::Result<Attempt> {
+    pub fn attempt(directory: &File, ousts: Ousts, unmarked: &mut Unmarked) -> io::Result<Attempt> {
         let earlier = unmarked.take();
         let attempt = match state_names(directory)?.last() {
             None => Lock::create(directory, StateName::First),
             Some(&name) => match Lock::open(directory, name) {
+                Ok(Attempt::Refused(Some(_))) if ousts == Ousts::Anybody => {
+                    Lock::create(directory, StateName::Numbered(name.next_number()))
+                }
                 Ok(Attempt::Refused(Some(file))) if is_strangers(directory, name, &file) => {
                     let (_, since) =
                         *unmarked.insert(earlier.filter(|it| it.0 == name).unwrap_or((name, Instant::now())));
-                    if !ousts_strangers || since.elapsed() < STRANGER_TIME {
+                    if ousts == Ousts::Nobody || since.elapsed() < STRANGER_TIME {
                         return Ok(Attempt::Refused(Some(file)));
                     }
                     tracing::warn!(
@@ -65,7 +77,7 @@ impl Lock {
             },
         };
         match attempt {
-            Ok(Attempt::Taken(lock)) => lock.confirm(directory),
+            Ok(Attempt::Taken(lock)) => lock.confirm(directory, ousts),
             // A predecessor that is closing removes the folder, at any point of this attempt.
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Attempt::Refused(None)),
             attempt => attempt,
@@ -104,7 +116,7 @@ impl Lock {
     }
 
     /// The file's last holder may have removed it or made a higher one. A rank that has just made it still has a lower one.
-    fn confirm(self, directory: &File) -> io::Result<Attempt> {
+    fn confirm(self, directory: &File, ousts: Ousts) -> io::Result<Attempt> {
         let names = state_names(directory)?;
         let open = |name: &StateName| {
             CloseOnFork::open(|| open_in(directory, &name.to_string(), OFlags::RDONLY)).ok()
@@ -112,7 +124,8 @@ impl Lock {
         let mut lower = names.iter().filter(|&&name| name < self.name).filter_map(open);
         // A file with a second name may be held as a copy's.
         let is_sole = |file: &File| file.metadata().is_ok_and(|about| about.nlink() == 1);
-        let held = lower.find(|file| is_marked(file) == Some(true) && is_sole(file));
+        let held =
+            lower.find(|file| ousts != Ousts::Anybody && is_marked(file) == Some(true) && is_sole(file));
         if held.is_none() && names.last() == Some(&self.name) && self.is_named(directory)? == Some(true) {
             return Ok(Attempt::Taken(self));
         }

@@ -96,14 +96,14 @@ impl Store {
         let doing = format!("opening the store {}", place.path().display());
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
-            let mut folder = Folder::lock(place.clone())?;
+            let applicant: Applicant = applicant.into();
+            let mut folder = Folder::take(place.clone(), applicant.has_lease)?;
             if folder.is_temporary() && job::is_discarded(folder.open(names::JOB, OFlags::RDONLY)) {
                 folder.discard_if_temporary();
                 drop(folder);
                 folder = Folder::lock(place)?;
             }
-            let claimed =
-                foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant.into()));
+            let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
             let (mut state, saved) = StateFile::open(&folder, random()?)?;
             let location = location::locate(&folder, &mut state, saved.as_deref())?;

@@ -56,6 +56,8 @@ pub(crate) struct Applicant {
     pub attempt: Option<(Attempt, Note)>,
     /// The folder was chosen for this world, among those of a launcher's default store.
     pub has_own_folder: bool,
+    /// The running job is moving the rank to this process.
+    pub has_lease: bool,
 }
 
 impl From<&str> for Applicant {

@@ -56,7 +56,8 @@ pub(crate) struct Serving {
 }
 
 impl Store {
-    /// Starts the store's thread. It reports each reply, or an error if it has died.
+    /// Starts the store's thread. It reports each reply, or an error if it has died. [`Error::Io`](crate::Error::Io)
+    /// means that another process has taken the store.
     pub fn serve(self, report: impl Fn(Result<DiskReply>) + Send + Sync + 'static) -> Result<Serving> {
         let ((orders, inbox), is_in_memory) = (channel(), self.folder.is_in_memory());
         let shared = Arc::new(Shared {

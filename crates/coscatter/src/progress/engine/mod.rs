@@ -117,6 +117,9 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let stack = callers_stack()?;
     let replies = requests.clone();
     let report = move |reply: Result<_>| {
+        if let Err(Error::Io { .. }) = reply {
+            let _ = replies.send(Message::Ousted);
+        }
         let halt = |error| Message::Halt(End::Broken(error));
         let _ = replies.send(reply.map_or_else(halt, |reply| Message::Event(Event::Disk(reply))));
     };

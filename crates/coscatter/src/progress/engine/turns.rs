@@ -153,6 +153,7 @@ impl Engine {
             match message {
                 Message::Event(event) => self.node.handle(now, event),
                 Message::Status(reply) => drop(reply.send(self.node.status())),
+                Message::Ousted => self.observer.note_ousted(),
                 Message::Halt(end) => {
                     self.halt = Some(end);
                     return None;

@@ -46,6 +46,8 @@ pub(crate) enum Message {
     Status(SyncSender<Status>),
     /// An order to stop at once.
     Halt(End),
+    /// Another process has taken the store. A halt follows.
+    Ousted,
 }
 
 /// Why the engine has stopped.

@@ -418,7 +418,7 @@ fn a_lock_that_has_only_just_been_taken_is_no_strangers_though_its_mark_has_yet_
     let before = names(folder.path());
     let on_another_file = (names::StateName::Numbered(1), std::time::Instant::now() - Duration::from_secs(9));
     for mut unmarked in [None, Some(on_another_file)] {
-        let attempt = lock::Lock::attempt(&directory, true, &mut unmarked).unwrap();
+        let attempt = lock::Lock::attempt(&directory, lock::Ousts::Strangers, &mut unmarked).unwrap();
         assert!(matches!(attempt, lock::Attempt::Refused(_)) && names(folder.path()) == before);
     }
 }
