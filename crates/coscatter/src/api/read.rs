@@ -149,7 +149,7 @@ impl<T: Element> Scattered<T> {
     }
 
     fn read_layout(&self) -> &Layout {
-        self.stored_layout.as_deref().unwrap_or(self.layout())
+        self.stored_layout.as_ref().map_or(self.layout(), |stored| &stored.layout)
     }
 
     fn check_room(&self) -> Result<()> {
@@ -162,6 +162,11 @@ impl<T: Element> Scattered<T> {
 
     fn unfit(&self, what: BadInput) -> Error {
         let (round, first) = (self.round(), self.first_index());
+        if let (BadInput::InGap { .. }, Some(owner)) =
+            (&what, self.stored_layout.as_ref().and_then(|it| it.lost))
+        {
+            return Error::Lost { round, owner };
+        }
         Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
     }
 

@@ -4,12 +4,13 @@
 //! stored records of each block that overlaps its box, and keeps the values that lie in it.
 
 use crate::api::checkpoint::Asked;
+use crate::api::scattered::StoredLayout;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::store::{confirmed, layout_in};
 use bytes::Bytes;
 use coscatter_base::codec::decode;
-use coscatter_base::{Cuboid, Layout, Rank, Record, Spec};
+use coscatter_base::{Cuboid, Layout, Rank, Record, Spec, Subarray};
 use coscatter_core::node::Answer;
 use coscatter_core::{AND_FOLLOWING, Label};
 use coscatter_data::combine::{Block, BlockError, Piece, Recycler, Run};
@@ -28,15 +29,16 @@ type Value = (u64, u64);
 
 impl World {
     /// The layout of a kept round, unless it is a grid that an earlier release has stored, and no caller has given it.
-    pub(super) fn stored_layout(&self, record: &Record) -> Result<Option<Layout>> {
+    pub(super) fn stored_layout(&self, record: &Record) -> Result<Option<StoredLayout>> {
         let known = self
             .stored_layouts
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
             .get(&record.spec.layout)
             .cloned();
+        let whole = |layout| StoredLayout { layout, lost: None };
         if known.is_some() {
-            return Ok(known);
+            return Ok(known.map(whole));
         }
         // Each rank begins with another owner.
         let (first, mut asked, mut labels) =
@@ -44,12 +46,26 @@ impl World {
         let mut blocks = (first..record.ranks).chain(0..first).map(|owner| record.block(Rank(owner)));
         for _ in 0..record.ranks {
             blocks.by_ref().take(WINDOW - asked.records.len()).try_for_each(|id| asked.ask(id, 0, 0..0))?;
-            labels.push(Label { memory: Bytes::new(), ..decode(&asked.take()?.0).map_err(internal)? });
+            labels.push(match asked.take() {
+                Err(Error::Lost { .. }) => None,
+                label => Some(Label { memory: Bytes::new(), ..decode(&label?.0).map_err(internal)? }),
+            });
         }
         labels.rotate_right(first as usize);
+        if let Some(owner) = labels.iter().position(Option::is_none).map(|at| Rank(at as u32)) {
+            let layout = around_lost(&labels).ok_or(Error::Lost { round: record.round, owner })?;
+            return Ok(Some(StoredLayout {
+                layout: layout.with_components(record.spec.components),
+                lost: Some(owner),
+            }));
+        }
+        let labels = Vec::from_iter(labels.into_iter().flatten());
         let layout =
             layout_in(&labels, record.spec.components).and_then(|boxes| confirmed(&boxes, &record.spec));
-        Ok(layout.map(|(layout, _)| layout).inspect(|layout| self.note_stored_layout(record, layout)))
+        Ok(layout
+            .map(|(layout, _)| layout)
+            .inspect(|layout| self.note_stored_layout(record, layout))
+            .map(whole))
     }
 
     pub(super) fn note_stored_layout(&self, record: &Record, layout: &Layout) {
@@ -60,7 +76,13 @@ impl World {
     }
 
     /// This rank's block in `layout`, of a round that was `stored` with another of the same shape.
-    pub(super) fn redistributed(&self, record: &Record, stored: &Layout, layout: &Layout) -> Result<Block> {
+    pub(super) fn redistributed(
+        &self,
+        record: &Record,
+        stored: &StoredLayout,
+        layout: &Layout,
+    ) -> Result<Block> {
+        let StoredLayout { layout: stored, lost } = stored;
         let own = Vec::from_iter(layout.boxes_of(self.rank()).map(|its| Cuboid::new(&its)));
         let in_own = |its: Cuboid| own.iter().map(|own| own.intersection(&its).volume()).sum::<u64>();
         let shared =
@@ -68,14 +90,15 @@ impl World {
         let mut owners = Vec::from_iter((0..stored.ranks()).filter(|owner| shared(owner) > 0));
         if owners.iter().map(shared).sum::<u64>() != own.iter().map(Cuboid::volume).sum::<u64>() {
             let round = record.round;
-            return Err(Error::Usage(format!(
-                "cannot open round {round}: its grid has a gap where this rank has cells"
-            )));
+            let gap = format!("cannot open round {round}: its grid has a gap where this rank has cells");
+            return Err(lost.map_or(Error::Usage(gap), |owner| Error::Lost { round, owner }));
         }
         // The first index follows a block's values. It is this rank's own, or for a new rank that of any owner.
-        let namesake = self.rank() % stored.ranks();
-        if owners.is_empty() || (namesake == self.rank() && !owners.contains(&namesake)) {
-            owners.push(namesake);
+        if self.rank() < stored.ranks() && !owners.contains(&self.rank()) {
+            owners.push(self.rank());
+        } else if owners.is_empty() {
+            let mut others = (0..stored.ranks()).map(|nth| (self.rank() + nth) % stored.ranks());
+            owners.extend(others.find(|&owner| lost.is_none() || !stored.block(owner).is_empty()));
         }
         let (mut values, mut first_index) = (Vec::new(), None);
         for owner in owners {
@@ -134,6 +157,14 @@ impl World {
         });
         sifted.unwrap_or_else(|| Err(self.engine.requests.error_for(id.round, Answer::Unavailable(id.owner))))
     }
+}
+
+/// The boxes of the blocks that still have their `labels`. Those from before format 6 do not say where they lie.
+fn around_lost(labels: &[Option<Label>]) -> Option<Layout> {
+    let Subarray { shape, order, .. } = labels.iter().flatten().next()?.subarray.as_ref()?;
+    let subarrays = labels.iter().map(|label| label.as_ref()?.subarray.as_ref());
+    let boxes = subarrays.map(|it| it.into_iter().flat_map(|it| it.ranges.chunks(shape.len().max(1))));
+    Layout::from_boxes(shape, boxes, *order, true).ok()
 }
 
 /// Has `read` take a block's records, from the one after its label. It starts again if a `batch` has another stamp

@@ -56,11 +56,18 @@ pub struct Scattered<T> {
     pub(crate) record: Record,
     layout: Layout,
     /// That of the stored blocks, if it is another. Reads go by this one.
-    pub(crate) stored_layout: Option<Arc<Layout>>,
+    pub(crate) stored_layout: Option<Arc<StoredLayout>>,
     pub(crate) block: Arc<Block>,
     first_index: u64,
     stats: Arc<Stats>,
     element: PhantomData<T>,
+}
+
+/// How a round's blocks were stored.
+pub(crate) struct StoredLayout {
+    pub layout: Layout,
+    /// The owner of a lost block, if there is any. Nothing says which cells those had, so they are gaps in `layout`.
+    pub lost: Option<Rank>,
 }
 
 impl<T: Element> Scattered<T> {
@@ -95,14 +102,14 @@ impl<T: Element> Scattered<T> {
     }
 
     /// The same result, whose block was made from those of the layout `stored`.
-    pub(crate) fn stored_as(self, stored: Layout) -> Self {
+    pub(crate) fn stored_as(self, StoredLayout { layout: stored, lost }: StoredLayout) -> Self {
         // Indices wrap around as the caller's layout says, which they do only in a grid.
         let boxes = (0..stored.ranks()).map(|rank| stored.box_of(rank));
         let as_grid = (self.layout.is_grid() && !stored.is_grid())
             .then(|| Layout::grid(stored.shape(), boxes, stored.order()));
         let as_grid = as_grid.and_then(Result::ok).map(|grid| grid.with_components(stored.components()));
-        let stored = as_grid.unwrap_or(stored).periodic(self.layout.periods());
-        Scattered { stored_layout: Some(stored.into()), ..self }
+        let layout = as_grid.unwrap_or(stored).periodic(self.layout.periods());
+        Scattered { stored_layout: Some(StoredLayout { layout, lost }.into()), ..self }
     }
 
     /// The same result, which counts from `first_index` if its round has recorded none.

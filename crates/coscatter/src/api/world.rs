@@ -5,6 +5,7 @@ use crate::api::item::Item;
 use crate::api::options::Options;
 use crate::api::pattern::Pattern;
 use crate::api::rewritten::Rewriting;
+use crate::api::scattered::StoredLayout;
 use crate::api::scattered::{Commit, Scattered};
 use crate::api::steps::{self, Steps, Suspended};
 use crate::bootstrap::config::Config;
@@ -467,7 +468,12 @@ impl World {
         if round > requests.commit_state()?.decided() {
             return refuse("this rank knows no outcome of it yet; wait for its outcome first");
         }
-        let answer = requests.ask(None, |ticket| Request::Open(ticket, round))?;
+        // The engine would first load this rank's old block, which is of no use in another layout.
+        let answer =
+            match requests.commit_state()?.readable().find(|it| it.round == round && !fits(it.spec.layout)) {
+                Some(&record) => Answer::Committed { record, block: None, stats: Box::default() },
+                None => requests.ask(None, |ticket| Request::Open(ticket, round))?,
+            };
         match &answer {
             Answer::Committed { record, .. } if record.spec.ty != T::TYPE => {
                 refuse(&format!("it holds {:?}, not {:?}", record.spec.ty, T::TYPE))
@@ -494,8 +500,9 @@ impl World {
                     None => refuse(
                         "an earlier release has stored it without its boxes; open it with its old layout first",
                     ),
-                    Some(stored)
-                        if stored.shape() != layout.shape() || !fits_as(&stored, record.spec.layout) =>
+                    Some(StoredLayout { layout: stored, lost })
+                        if stored.shape() != layout.shape()
+                            || (lost.is_none() && !fits_as(&stored, record.spec.layout)) =>
                     {
                         refuse(&format!("{another}, in the shape {:?}", stored.shape()))
                     }
