@@ -10,6 +10,6 @@
 
 **Cost.** With `resize`, blocks are loaded after the recovery and not during it.
 
-**What remains.** An `open` or a read of such a round has its holder load one old block, as for any round from before a resize.
+**What remains.** An `open` in the old layout loads the rank's old block, which that layout's bound counts. Reads [no longer do](bug-grown-job-reloads-blocks.md).
 
 **Tests.** `a_job_that_has_grown_catches_up_without_loading_its_old_blocks`.

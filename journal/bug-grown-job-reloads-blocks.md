@@ -1,11 +1,15 @@
-# Open: a job that has grown loads a whole block for each small read
+# A job that had grown loaded a whole block for each small read
 
 **Found by** a test of [the fix](bug-grown-job-memory.md) that caused it.
 
-**How it showed.** After growing from 3 to 4 ranks, reading one cell of two old rounds in turn took 30 to 43 ms each, and 0.12 ms in 0.2.0.
+**How it showed.** After growing from 3 to 4 ranks, reading one cell of two old rounds in turn took 30 to 43 ms each, and 0.12 ms in 0.2.0. After a larger growth that one block could exceed the memory bound.
 
-**Cause.** All blocks of a smaller job share one place in memory.
+**Cause.** All blocks of a smaller job shared one place in memory, and a read needed its whole block there.
 
-**Fix.** None was tried. As many could stay in memory as the bound has room for.
+**Fix.** As many stay in memory as `COSCATTER_KEEP` blocks of the new size would take. Reads of the others load only the records that have their cells (`blocks/paging.rs`).
+Only a long read still loads a whole block, and only if the job has at most doubled. The first rule alone would have left both faults to a job that grows eightfold.
 
-**Test.** In `bindings/tests/test_open_bugs.py`, and expected to fail.
+**Cost.** The first read of a file scans it up to the cells that it wants. If the job has more than doubled, a long read in random order scans the file once for every few requests, of up to 16,384 values each.
+Sizes are judged by the numbers of ranks, as if the old layout had been even.
+
+**Tests.** `blocks/tests/grown.rs`, and `test_a_job_that_has_grown_does_not_load_a_block_for_each_read`, which was the expected failure.

@@ -27,7 +27,7 @@ pub struct Label {
 pub(crate) struct BlockStore {
     /// This rank's own blocks.
     pub(super) blocks: BTreeMap<BlockId, Arc<Block>>,
-    /// Its blocks beyond `keep`, of rounds that a checkpoint pins or an earlier start kept, and those of a smaller job.
+    /// Its blocks beyond `keep`, of rounds that a checkpoint pins or an earlier start kept. One of a smaller job counts as several.
     /// The memory bound has no room for them.
     pub(super) surplus: BTreeSet<BlockId>,
     /// The copy, or the surplus block, that was read last.

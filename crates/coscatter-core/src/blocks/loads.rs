@@ -40,6 +40,8 @@ pub(super) enum Purpose {
     /// With whether a caller waits for it.
     Fetch(Rank, Nonce, bool),
     Build,
+    /// For reads that are answered from the file.
+    Page,
     /// One record of a checkpoint.
     Restore(Rank),
     /// To confirm a copy. It starts beyond the last record, and so brings none.
@@ -194,6 +196,7 @@ impl Results {
                 _ = mail.send(to, Topic::Results, &Message::Checked(epoch, id, false))
             }
             Purpose::Build => self.built(mail, id, None),
+            Purpose::Page => self.end_pass(mail, Some(Refusal::NotYet)),
             Purpose::Nothing => {}
         }
     }
@@ -203,6 +206,7 @@ impl Results {
             Purpose::Restore(_) if load.first >= AND_FOLLOWING => {
                 DiskRequest::LoadFew(load.id, load.first - AND_FOLLOWING)
             }
+            Purpose::Page => DiskRequest::LoadFew(load.id, load.first),
             Purpose::Restore(_) => DiskRequest::LoadOne(load.id, load.first),
             Purpose::Fetch(..) | Purpose::Check(..) | Purpose::Build | Purpose::Nothing => {
                 DiskRequest::Load(load.id, load.first)
@@ -242,6 +246,7 @@ impl Results {
                 records.into_iter().for_each(|record| assembly.push(record));
                 assembly.end_batch(total);
             }
+            (Purpose::Page, _) => self.paged(mail, Batch { records, total, stamp }),
             (Purpose::Restore(to), _) => {
                 let reply = match load.first >= AND_FOLLOWING {
                     true => Ok(encode(&(stamp, records)).into()),
@@ -356,7 +361,7 @@ impl Results {
     }
 
     /// Sets a stored block aside, and has it fetched again. One that has expired meanwhile is gone already.
-    fn unusable(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
+    pub(super) fn unusable(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
         let is_building = self.loads.building.as_ref().is_some_and(|(its, _)| *its == id);
         // Before the first epoch a build is only a guess. If the block is kept, it is loaded again and judged then.
         if self.block_store.sealed.contains(&id) && (self.holders.is_some() || !is_building) {

@@ -11,6 +11,7 @@ mod fetch;
 mod holders;
 mod loads;
 mod message;
+mod paging;
 mod reader;
 mod repair;
 mod replies;
@@ -43,6 +44,7 @@ use durability_check::DurabilityCheck;
 use extra_replicas::ExtraReplicas;
 use loads::{Load, Loads, Purpose};
 use message::{Lack, Message, Nonce, Refusal, Words};
+use paging::Paging;
 use reader::Reader;
 use repair::Repair;
 use replies::Replies;
@@ -71,6 +73,7 @@ pub(crate) struct Results {
     /// This rank has caught up only once its files have been read since then.
     sound_since: Time,
     loads: Loads,
+    paging: Box<Paging>,
     recycler: Recycler,
     /// Records for ranks that are catching up, waiting for room on the links.
     outbox: VecDeque<(Rank, Message)>,
@@ -98,6 +101,7 @@ impl Results {
             rereading: Rereading::default(),
             sound_since: Time::ZERO,
             loads,
+            paging: Box::default(),
             recycler,
             outbox: VecDeque::new(),
         }
@@ -150,12 +154,14 @@ impl Results {
     }
 
     fn note_surplus(&mut self, commit_state: &CommitState) {
-        let surplus = commit_state.kept().iter().rev().skip(self.settings.job_config.keep as usize);
-        // The blocks of a job that was smaller are larger than those that the memory bound counts.
-        let of_fewer =
-            commit_state.kept().iter().filter(|record| record.ranks < self.settings.job_config.size);
+        // The bound has room for `keep` of this job's blocks, and those of a smaller job are larger.
+        let (size, mut room) = (self.settings.job_config.size, f64::from(self.settings.job_config.keep));
+        let surplus = commit_state.kept().iter().rev().skip_while(|record| {
+            room -= (f64::from(size) / f64::from(record.ranks)).max(1.0);
+            room >= 0.0
+        });
+        self.paging.prune(commit_state);
         self.block_store.surplus = surplus
-            .chain(of_fewer)
             .chain(commit_state.pinned())
             .filter(|record| self.settings.rank.0 < record.ranks)
             .map(|record| record.block(self.settings.rank))
@@ -369,6 +375,9 @@ impl Results {
             }
             Some(block) => values(block, nonce, components, places),
             None if self.is_of_last_checkpoint(id) => Message::Refusal(nonce, Refusal::Missing),
+            None if self.block_store.is_sound(id) && self.is_paged(id, places.len()) => {
+                return self.page(mail, id, (from, nonce), (components, places));
+            }
             None if self.block_store.is_sound(id) => {
                 return self.loads.want(id).push((from, read, mail.now + self.settings.timeout));
             }
@@ -383,11 +392,15 @@ impl Results {
         if is_whole_chunk && self.block_store.cached.as_ref().is_some_and(|(cached, _)| *cached == id) {
             self.loads.expect_more(mail.now);
         }
+        self.reply(mail, from, reply);
+    }
+
+    fn reply(&self, mail: &mut Mail, to: Rank, reply: Message) {
         // Values are data, and must not hold up votes or signs of life.
-        if matches!(reply, Message::Values(..)) && from != mail.me {
-            mail.channels.reply(mail.now, from, self.replies.count(encode(&(Topic::Results, reply))));
+        if matches!(reply, Message::Values(..)) && to != mail.me {
+            mail.channels.reply(mail.now, to, self.replies.count(encode(&(Topic::Results, reply))));
         } else {
-            mail.send(from, Topic::Results, &reply);
+            mail.send(to, Topic::Results, &reply);
         }
     }
 
@@ -459,6 +472,7 @@ impl Results {
         let failing = self.repair.failing_holder().or(self.checkpoints.failing_holder());
         self.shortage.watch(mail.now, self.wanted(), self.lost(), failing);
         self.put_off_old_reads(mail);
+        self.put_off_paged_reads(mail);
         self.poll_holders(mail);
         let mut quantum = Quantum::new();
         self.build(mail, &mut quantum);
@@ -479,6 +493,7 @@ impl Results {
             self.repair.wake_at(),
             self.extra_replicas.wake_at,
             self.loads.wake_at(),
+            self.paging.wake_at,
             self.checkpoints.wake_at(),
         ]
         .into_iter()
@@ -492,7 +507,8 @@ impl Results {
     }
 }
 
-fn values(block: &Block, nonce: Nonce, components: u32, places: &Words) -> Message {
+/// The places in a block of all values of the cells at `places`.
+fn value_places(components: u32, places: &Words) -> Vec<u64> {
     let (count, width) = (places.len(), components as usize);
     let mut raw = vec![0; count.saturating_mul(width).min(1 << 20)];
     places.copy_to(&mut raw);
@@ -501,6 +517,11 @@ fn values(block: &Block, nonce: Nonce, components: u32, places: &Words) -> Messa
             raw[at] = raw[at / width].saturating_mul(width as u64).saturating_add((at % width) as u64);
         }
     }
+    raw
+}
+
+fn values(block: &Block, nonce: Nonce, components: u32, places: &Words) -> Message {
+    let mut raw = value_places(components, places);
     match block.look_up(&mut raw) {
         true => Message::Values(nonce, Words::new(&raw, 0)),
         false => Message::Refusal(nonce, Refusal::Missing),

@@ -174,7 +174,7 @@ fn fetching_is_no_progress_while_the_disk_refuses_the_blocks_and_is_again_once_i
 
 #[test]
 fn a_job_that_has_grown_catches_up_without_loading_its_old_blocks() {
-    let mut asker = Asker::start(1, Durability::Stored);
+    let mut asker = Asker::among(8, 1, 1, Durability::Stored);
     let (record, mut commit_state) = (Record { ranks: 1, ..asker.record }, CommitState::default());
     commit_state.push(Outcome::Committed(record), 4);
     let (holders, stored) = (asker.results.holders.take().unwrap(), [record.block(Rank(0))].into_iter());

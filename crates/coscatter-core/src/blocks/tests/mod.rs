@@ -1,6 +1,7 @@
 //! Catching up, and replies that outlive the incarnation that asked for them.
 
 mod bad_copies;
+mod grown;
 mod large;
 mod poor_links;
 mod scarce;
