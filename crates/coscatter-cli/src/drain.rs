@@ -87,8 +87,7 @@ fn describe(host: &str, stage: Draining) -> Result<&'static str> {
             bail!("{host} has half of the job's voters or more; a job needs three hosts to be drained of one")
         }
         Draining::Failed => bail!(
-            "the ranks could not join from another machine, whose launcher says why, so they stay on {host}. \
-             On a shared file system, each machine needs a --store of its own"
+            "the ranks could not join from another machine, whose launcher says why, so they stay on {host}"
         ),
     })
 }
