@@ -1,5 +1,6 @@
 """`coscatter export` against `read`, on the stores of a job that has not closed, and of earlier releases."""
 
+import os
 import re
 import shutil
 import struct
@@ -7,7 +8,7 @@ import sys
 
 import numpy as np
 import pytest
-from tools import PROGRAMS, ROOT, launch, run
+from tools import PROGRAMS, ROOT, launch, need, run
 
 RELEASES = ROOT / "crates/coscatter/tests/stores/crashed"
 
@@ -154,6 +155,32 @@ def test_a_file_that_is_replaced_keeps_its_permissions(job, tmp_path, mode):
     out.chmod(mode)
     run("sh", "-c", 'umask 0; exec "$@"', "-", "coscatter", "export", f"--store={job}/store", "--tag=2", out)
     assert is_same(out, job / "2.npy") and out.stat().st_mode & 0o777 == mode
+
+
+@pytest.mark.parametrize("kind", ["access", "default"])
+def test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none(job, tmp_path, kind):
+    out = tmp_path / "out.npy"
+    out.touch(0o640)
+    # The owner may write, the user 5000 may read, and the group and others may do nothing.
+    entries = (1, 6, -1), (2, 4, 5000), (4, 0, -1), (16, 4, -1), (32, 0, -1)
+    rights = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in entries)
+    os.setxattr(out if kind == "access" else tmp_path, f"system.posix_acl_{kind}", rights)
+
+    def access():
+        return out.stat().st_mode, {name: os.getxattr(out, name) for name in os.listxattr(out)}
+
+    before = access()
+    export([job / "store"], 2, out)
+    assert is_same(out, job / "2.npy") and access() == before
+
+
+def test_an_export_succeeds_in_a_folder_that_cannot_be_listed(job, tmp_path):
+    need("setpriv")
+    (folder := tmp_path / "drop").mkdir(0o300)
+    humbly = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.getuid() == 0 else []
+    run(*humbly, "coscatter", "export", f"--store={job}/store", "--tag=2", folder / "out.npy")
+    folder.chmod(0o700)
+    assert is_same(folder / "out.npy", job / "2.npy")
 
 
 def test_a_block_that_cannot_be_read_comes_from_its_copy(job, tmp_path):

@@ -2,13 +2,16 @@
 
 use anyhow::{Context, Result, ensure};
 use coscatter::{Export, Layout, Order};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr, syncfs};
+use rustix::io::Errno;
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
+const ACCESS_LIST: &str = "system.posix_acl_access";
 const UPGRADED: &str = "A grid that an earlier release has stored";
 
 #[derive(clap::Args)]
@@ -21,7 +24,7 @@ pub struct Args {
     /// The scatter's tag. If several kept ones have it, the newest is taken
     #[arg(long)]
     tag: u64,
-    /// The file to write, for `numpy.load`. One that exists is replaced, and keeps its mode
+    /// The file to write, for `numpy.load`. One that exists is replaced, and keeps its permissions
     file: PathBuf,
 
     /// The number of cells along each axis
@@ -43,10 +46,20 @@ fn parse_box(text: &str) -> Result<Box<[Range<u64>]>> {
     text.split(',').map(range).collect()
 }
 
-/// Lets those use `file` who could use the `replaced` one. If its group cannot be kept, ours gets no rights.
-fn take_access(file: &File, replaced: &Metadata) -> io::Result<()> {
+/// Lets those use `file` who could use the `replaced` one at `target`. If its group cannot be kept, ours gets no rights.
+fn take_access(file: &File, target: &Path, replaced: &Metadata) -> io::Result<()> {
     let group = Some(replaced.gid());
     let has_group = fchown(file, Some(replaced.uid()), group).or_else(|_| fchown(file, None, group)).is_ok();
+    // Beside a list, the group's bits are only a mask. The new file may have the folder's default list.
+    let mut list = vec![0; 1 << 16];
+    let copied = match getxattr(target, ACCESS_LIST, &mut list[..]) {
+        Ok(length) => fsetxattr(file, ACCESS_LIST, &list[..length], XattrFlags::empty()),
+        Err(Errno::NODATA) => fremovexattr(file, ACCESS_LIST),
+        Err(error) => Err(error),
+    };
+    if !matches!(copied, Err(Errno::NODATA | Errno::OPNOTSUPP)) {
+        copied?;
+    }
     file.set_permissions(Permissions::from_mode(replaced.mode() & if has_group { 0o777 } else { 0o707 }))
 }
 
@@ -68,10 +81,11 @@ pub fn write(args: &Args) -> Result<ExitCode> {
         builder.tempfile_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
     export.write_npy(file.as_file())?;
     let finish = || {
-        replaced.map_or(Ok(()), |replaced| take_access(file.as_file(), &replaced))?;
+        replaced.map_or(Ok(()), |replaced| take_access(file.as_file(), &target, &replaced))?;
         file.as_file().sync_all()?;
-        file.persist(&target)?;
-        coscatter::sync_folder(&File::open(folder)?)
+        let file = file.persist(&target)?;
+        // A folder that may be written and not listed can be synced only with its whole file system.
+        File::open(folder).map_or_else(|_| Ok(syncfs(file)?), |folder| coscatter::sync_folder(&folder))
     };
     finish().with_context(|| format!("cannot write {name}"))?;
     writeln!(std::io::stdout(), "wrote round {} to {name}", export.round())?;
