@@ -2,27 +2,33 @@
 //!
 //! A file is rewound. A pipe or a socket can't be, so what rank 0 has read of one is kept, and given to its successor first. Only
 //! what it has read is taken out of the pipe: the rest may be for the script that started us.
+//!
+//! No error passes for the end of the input. A socket is handed on through a socket, which can be reset in turn.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, SeekFrom, fstat, seek};
 use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{PIPE_BUF, SpliceFlags, fcntl_setpipe_size, tee};
+use rustix::process::{Signal, getpid, kill_process};
 use rustix::stdio::stdin;
 use std::fs::File;
-use std::io::{self, PipeWriter};
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// An endless input must not fill a disk that the stores need.
 const MAX_KEPT_BYTES: u64 = 1 << 30;
 /// How often the feeder looks for a new start. A daemon of the old one may be holding its pipe open.
 const LOOK_GAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+const LONGEST_NAP: Duration = Duration::from_millis(20);
 
 pub enum Input {
     /// A terminal, for one. Or there will be no restart.
@@ -31,7 +37,8 @@ pub enum Input {
         start: u64,
     },
     Pipe {
-        starts: Sender<PipeWriter>,
+        kind: FileType,
+        starts: Sender<Outlet>,
         is_kept: Arc<AtomicBool>,
         /// It is dropped after `starts`, whose end tells the feeder to stop.
         _feeder: Running,
@@ -57,13 +64,20 @@ impl Input {
             );
         }
         let ((starts, inbox), is_kept) = (mpsc::channel(), Arc::new(AtomicBool::new(true)));
-        let feeder = Feeder { kind, inbox, next: None, kept: None, kept_bytes: 0, is_kept: is_kept.clone() };
+        let feeder = Feeder {
+            inbox,
+            next: None,
+            kept: None,
+            kept_bytes: 0,
+            is_kept: is_kept.clone(),
+            is_reset: false,
+        };
         let (is_running, running) = mpsc::channel();
         thread::Builder::new().name("input".into()).spawn(move || {
             feeder.run();
             drop(is_running);
         })?;
-        Ok(Input::Pipe { starts, is_kept, _feeder: Running(running) })
+        Ok(Input::Pipe { kind, starts, is_kept, _feeder: Running(running) })
     }
 
     pub fn can_be_repeated(&self) -> bool {
@@ -75,11 +89,9 @@ impl Input {
         match self {
             Input::Inherited => {}
             Input::File { start } => _ = seek(stdin(), SeekFrom::Start(*start))?,
-            Input::Pipe { starts, .. } => {
-                let (reader, writer) = io::pipe()?;
-                // With room for one piece, it is writable only once that has been read.
-                fcntl_setpipe_size(&writer, PIPE_BUF)?;
-                starts.send(writer).map_err(io::Error::other)?;
+            Input::Pipe { kind, starts, .. } => {
+                let (reader, outlet) = Outlet::new(*kind)?;
+                starts.send(outlet).map_err(io::Error::other)?;
                 return Ok(reader.into());
             }
         }
@@ -87,41 +99,78 @@ impl Input {
     }
 }
 
+/// The feeder's end of one start's input.
+pub struct Outlet {
+    writer: OwnedFd,
+    /// The rank's end, if these are sockets. Some shells make their pipelines of those.
+    socket: Option<UnixStream>,
+}
+
+impl Outlet {
+    fn new(kind: FileType) -> io::Result<(OwnedFd, Outlet)> {
+        if kind == FileType::Socket {
+            let (reader, writer) = UnixStream::pair()?;
+            return Ok((reader.try_clone()?.into(), Outlet { writer: writer.into(), socket: Some(reader) }));
+        }
+        let (reader, writer) = io::pipe()?;
+        // With room for one piece, it is writable only once that has been read.
+        fcntl_setpipe_size(&writer, PIPE_BUF)?;
+        Ok((reader.into(), Outlet { writer: writer.into(), socket: None }))
+    }
+
+    fn unread_bytes(&self) -> Option<usize> {
+        Some(self.socket.as_ref().map_or_else(|| ioctl_fionread(&self.writer), ioctl_fionread).ok()? as usize)
+    }
+
+    /// A socket that is closed with a byte unread resets its peer.
+    fn reset(self) {
+        let _ = self.socket.map(|mut socket| socket.write(&[0]));
+    }
+}
+
 struct Feeder {
-    /// Some shells make their pipelines of sockets.
-    kind: FileType,
-    inbox: Receiver<PipeWriter>,
-    /// The pipe of a start that came while the last one's was being fed.
-    next: Option<PipeWriter>,
+    inbox: Receiver<Outlet>,
+    /// That of a start which came while the last one was being fed.
+    next: Option<Outlet>,
     kept: Option<File>,
     kept_bytes: u64,
     is_kept: Arc<AtomicBool>,
+    /// The input has failed after the kept bytes. A socket says so only once.
+    is_reset: bool,
 }
 
 impl Feeder {
     fn run(mut self) {
-        while let Some(pipe) = self.next.take().or_else(|| self.inbox.recv().ok()) {
-            self.feed(&pipe);
+        while let Some(outlet) = self.next.take().or_else(|| self.inbox.recv().ok()) {
+            self.feed(&outlet);
+            if self.is_reset {
+                outlet.reset();
+            }
         }
     }
 
     /// Ends with the input, or with the reader.
-    fn feed(&mut self, pipe: &PipeWriter) -> Option<()> {
+    fn feed(&mut self, outlet: &Outlet) -> Option<()> {
+        if !self.is_kept.load(Ordering::SeqCst) {
+            return self.end_job(&io::ErrorKind::StorageFull.into());
+        }
         let mut piece = [0; PIPE_BUF];
         for at in (0..self.kept_bytes).step_by(PIPE_BUF) {
             let piece = &mut piece[..PIPE_BUF.min((self.kept_bytes - at) as usize)];
-            self.kept.as_ref()?.read_exact_at(piece, at).ok()?;
-            retry_on_intr(|| rustix::io::write(pipe, piece)).ok()?;
-            self.wait_until_read(pipe)?;
+            if let Err(error) = self.kept.as_ref()?.read_exact_at(piece, at) {
+                return self.end_job(&error);
+            }
+            retry_on_intr(|| rustix::io::write(&outlet.writer, piece)).ok()?;
+            self.wait_until_read(outlet)?;
         }
-        loop {
+        while !self.is_reset {
             self.wait(PollFd::from_borrowed_fd(stdin(), PollFlags::IN))?;
-            let length = match self.show(pipe, &mut piece) {
+            let length = match self.show(outlet, &mut piece) {
                 Err(Errno::AGAIN | Errno::INTR) => continue,
                 copied => copied.ok().filter(|&length| length > 0)?,
             };
-            let goes_on = self.wait_until_read(pipe);
-            let length = length.checked_sub(ioctl_fionread(pipe).ok()? as usize).filter(|&read| read > 0)?;
+            let goes_on = self.wait_until_read(outlet);
+            let length = length.checked_sub(outlet.unread_bytes()?).filter(|&read| read > 0)?;
             let length = retry_on_intr(|| rustix::io::read(stdin(), &mut piece[..length])).ok()?;
             if !self.is_kept.load(Ordering::SeqCst) || self.keep(&piece[..length]).is_none() {
                 self.is_kept.store(false, Ordering::SeqCst);
@@ -129,15 +178,26 @@ impl Feeder {
             }
             goes_on?;
         }
+        None
     }
 
-    /// Copies the input's next `piece` to the `pipe`, without taking it.
-    fn show(&self, pipe: &PipeWriter, piece: &mut [u8]) -> rustix::io::Result<usize> {
-        if self.kind == FileType::Fifo {
-            return tee(stdin(), pipe, piece.len(), SpliceFlags::NONBLOCK);
+    /// Leaves the rank waiting for the rest of its input until it has been ended.
+    fn end_job(&mut self, error: &io::Error) -> Option<()> {
+        let _ =
+            writeln!(io::stderr(), "coscatter: cannot give rank 0 its input again, so the job ends: {error}");
+        let _ = kill_process(getpid(), Signal::TERM);
+        self.next = self.inbox.recv().ok();
+        None
+    }
+
+    /// Copies the input's next `piece` to the `outlet`, without taking it.
+    fn show(&mut self, outlet: &Outlet, piece: &mut [u8]) -> rustix::io::Result<usize> {
+        if outlet.socket.is_none() {
+            return tee(stdin(), &outlet.writer, piece.len(), SpliceFlags::NONBLOCK);
         }
-        let (length, _) = recv(stdin(), &mut *piece, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
-        rustix::io::write(pipe, &piece[..length])
+        let peeked = recv(stdin(), &mut *piece, RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        self.is_reset = peeked.is_err_and(|error| ![Errno::AGAIN, Errno::INTR].contains(&error));
+        rustix::io::write(&outlet.writer, &piece[..peeked?.0])
     }
 
     fn keep(&mut self, piece: &[u8]) -> Option<()> {
@@ -149,16 +209,19 @@ impl Feeder {
         (self.kept_bytes <= MAX_KEPT_BYTES).then_some(())
     }
 
-    fn wait_until_read(&mut self, pipe: &PipeWriter) -> Option<()> {
+    /// Gives nothing if a pipe has lost its reader, or as [`Feeder::wait`] does.
+    fn wait_until_read(&mut self, outlet: &Outlet) -> Option<()> {
+        let began = Instant::now();
         loop {
-            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
-            if ioctl_fionread(pipe).ok()? == 0 {
+            self.wait(PollFd::new(&outlet.writer, PollFlags::OUT))
+                .filter(|it| !it.contains(PollFlags::ERR))?;
+            if outlet.unread_bytes()? == 0 {
                 return Some(());
             }
-            // Its reader has enlarged it. It can't shrink while the piece fills several buffers.
-            if fcntl_setpipe_size(pipe, PIPE_BUF).is_err() {
+            // It is a socket, or its reader has enlarged it. A pipe can't shrink while the piece fills several buffers.
+            if fcntl_setpipe_size(&outlet.writer, PIPE_BUF).is_err() {
                 self.check_same_start()?;
-                thread::sleep(Duration::from_millis(1));
+                thread::sleep(began.elapsed().min(LONGEST_NAP));
             }
         }
     }
@@ -173,12 +236,12 @@ impl Feeder {
         }
     }
 
-    /// Gives nothing if the pipe has lost its reader, or the rank has been started again, or the job is over.
-    fn wait(&mut self, fd: PollFd<'_>) -> Option<()> {
+    /// Gives nothing if the rank has been started again, or the job is over.
+    fn wait(&mut self, fd: PollFd<'_>) -> Option<PollFlags> {
         let mut polled = [fd];
         while retry_on_intr(|| poll(&mut polled, Some(&LOOK_GAP))).ok()? == 0 {
             self.check_same_start()?;
         }
-        (!polled[0].revents().contains(PollFlags::ERR)).then_some(())
+        Some(polled[0].revents())
     }
 }
