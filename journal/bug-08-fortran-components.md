@@ -118,6 +118,21 @@ One spelling differs: `bind(C)` and `class(*)` would see the span of `its(:, :)`
 
 `test_known_issue_a_section_of_an_associate_name_of_a_pointer_to_a_component_is_read_rightly_or_refused` is expected to fail.
 
+### Without the library, and with other versions
+
+`bindings/tests/programs/misread.F90` gives each form to a procedure of its own. `test_fortran_misreadings.py` runs it with gfortran 12; the others were run once.
+
+| form | 12.2 | 13.4 | 14.4 | 15.3 |
+|---|---|---|---|---|
+| each of the seven calls in the table above | wrong | wrong | wrong | wrong |
+| a `bind(C)` dummy for an array that `pack` has made | wrong | wrong | wrong | wrong |
+| an `associate` name for a component of such an array | wrong | right | right | right |
+| `names(2:3)` of a `character(:)` array | wrong | wrong | wrong | wrong, unless it is `save` |
+
+For the last, a callee gets the address of `names(1:2)`, in a descriptor that is alike in every field. With 12 and 13, a local array can also get an address that crashes the callee.
+Only a checkpoint takes texts. To refuse this, it would have to refuse every array of texts, those of a fixed length too.
+`test_known_issue_a_section_of_texts_of_deferred_length_is_saved_rightly_or_refused` is expected to fail.
+
 ## A copy that is freed under an open round
 
 **Found by** a tester of the clients.

@@ -21,7 +21,7 @@
 !>   The compiler refuses an assumed size, as in cells(*), and an assumed rank. Pass cells(1:n).
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new. Values have their rank, one more
 !>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather, and `out`, have rank 1 to 4.
-!>   A checkpoint's items have rank 0 to 8.
+!>   A checkpoint's items have rank 0 to 8. Pass a polymorphic array within `type is`, and as a section: items(:).
 !> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/known-issues.md.
 !> - A scalar in place of the values serves all writes. The calls that take or make cells have an optional `skip_outside`,
 !>   but for coscatter_read: if it is true, an index beyond the array is left out.

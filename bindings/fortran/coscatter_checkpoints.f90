@@ -19,7 +19,8 @@ module coscatter_checkpoints
     type(coscatter_commit) :: rounds(64)
   end type
 
-  character(*), parameter, private :: UNFIT = 'an array is polymorphic, a pointer to a component, or a transpose: pass a copy'
+  character(*), parameter, private :: UNFIT = 'an array is polymorphic, a pointer to a component, or a transpose: '// &
+                                              'pass a copy, or within `type is` a section, as in items(:)'
 
   interface
     ! These two are in descriptors.c.

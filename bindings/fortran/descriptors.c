@@ -13,6 +13,8 @@
 #define MOST_AXES 15
 /* The `type` of a checkpoint's items. */
 #define ANY_TYPE 0
+/* gfortran's code for the items of a class(*) array. It gives them the size of an address, whatever they are. */
+#define UNLIMITED 10
 /* No two neighbouring items are so many bytes apart. Addresses, which litter the stack, are larger. */
 #define MOST_SPAN ((int64_t)1 << 40)
 
@@ -100,6 +102,8 @@ void coscatter_fortran_describe(const CFI_cdesc_t *items, const gfortran_descrip
      * For a section of a pointer to a component it gives a wrong address, and nothing tells that from a whole pointer. */
     it->is_lost = it->count > 0 && (items->elem_len > item_bytes || (native && has_structures(native, it)));
     it->is_lost |= it->count > 0 && has_impossible_strides(it);
+    /* The span is no substitute: gfortran 12 gives a text that of one letter. */
+    it->is_lost |= it->count > 0 && native && native->type == UNLIMITED && native->span != item_bytes;
     it->is_dense &= !it->is_lost;
     it->row = it->is_dense ? it->first : NULL;
 }
