@@ -8,7 +8,7 @@ A rank that finds out while joining tells the seeds, and all who are joining sto
 | Make every allocation fallible | Weighed. `Box`, `BTreeMap`, `Bytes` and `raft` have no such form. |
 | An allocator of our own, which frees a reserve when one fails | Weighed. A library cannot choose the allocator of a Rust program. |
 | Ask for the whole memory bound at the start of a round | Weighed. It counts blocks as dense, and would refuse the sparse rounds that work today. |
-| A trial mapping at each turn | Weighed. While it lasts, it can make the program's own allocation fail. Used only while joining. |
+| A trial mapping at each turn | Weighed. While it lasts, it can make the program's own allocation fail. Used only while joining, and [where no limit can be read](bug-memory-ends-unseen.md). |
 | Check at each turn, and no more | Built first. A block that only just fitted left nothing for the rest of that turn: 3 of 24 jobs aborted. |
 | **That, and an allowance for the turn's fallible allocations** | Built. None of 12 longer jobs aborted, in 30,000 rounds. |
 
@@ -38,5 +38,4 @@ A running job ignores a withdrawal: to it, that rank is still away.
 ## What is left
 
 - A rank that cannot map its *own* pool, or start its threads, has no engine to speak with. It gives the cause, and the others time out and name it.
-- `vm.overcommit_memory = 2` refuses allocations without any limit that could be read.
-- Another thread of the program can take the last bytes in the middle of a turn, and the calling thread's own allocations, such as the answer to a `read`, are not covered.
+- [Memory that ends short of any limit](bug-memory-ends-unseen.md) can still abort a Rust program that has the system's allocator.

@@ -1,9 +1,10 @@
 """A call that lacks the memory to prepare its arrays fails one round as *out of memory*, and no more."""
 
+import re
 import sys
 
 import pytest
-from tools import run
+from tools import PROGRAMS, launch, run
 
 PROGRAM = """if True:
     import coscatter, numpy as np, resource
@@ -25,3 +26,12 @@ PROGRAM = """if True:
 @pytest.mark.parametrize("values", ["np.ones(len(cells), complex)", "1.0"], ids=["complex", "single"])
 def test_a_patterns_round_that_lacked_memory_commits_once_there_is_room(values):
     assert "failed as out_of_memory" in run(sys.executable, "-c", PROGRAM.format(values=values))
+
+
+REFUSED = PROGRAMS / "refused.py"
+
+
+@pytest.mark.parametrize("call", re.findall(r"^def (\w+)\(world\):", REFUSED.read_text(), re.MULTILINE))
+def test_a_call_gives_the_answer_or_the_cause_wherever_memory_ends_without_a_limit(call, tmp_path):
+    run("cc", "-shared", "-fPIC", PROGRAMS / "refusing.c", "-o", refusing := tmp_path / "refusing.so")
+    assert launch(2, "env", f"LD_PRELOAD={refusing}", sys.executable, REFUSED, call).count("passed") == 2

@@ -52,7 +52,7 @@ class Unavailable(Error):
 
 
 class NoMemory(Error, MemoryError):
-    """A block is too large to be one dense array. Its result is still usable."""
+    """A block is too large to be one dense array, though its result is still usable. Or a halo is too large."""
 
 
 class UsageError(Error, ValueError):

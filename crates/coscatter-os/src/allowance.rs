@@ -7,6 +7,7 @@ use std::marker::PhantomData;
 
 thread_local! {
     static LEFT_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
+    static IS_HELD: Cell<bool> = const { Cell::new(false) };
 }
 
 /// While this lives, blocks and accumulators that this thread allocates are refused beyond a number of bytes in all.
@@ -16,12 +17,24 @@ pub struct Allowance(PhantomData<*const ()>);
 impl Allowance {
     /// A thread has one at a time.
     pub fn of(bytes: usize) -> Allowance {
-        let earlier = LEFT_BYTES.replace(Some(bytes));
-        debug_assert_eq!(earlier, None);
+        let allowance = Allowance::unlimited();
+        LEFT_BYTES.set(Some(bytes));
+        allowance
+    }
+
+    /// One that refuses nothing, unless it is [revoked](Self::revoke).
+    pub fn unlimited() -> Allowance {
+        let was_held = IS_HELD.replace(true);
+        debug_assert!(!was_held);
         Allowance(PhantomData)
     }
 
-    /// Whether this thread has none, and may take memory that it can do without.
+    /// Leaves nothing of this thread's, if it has one. It is for an allocator to which the system has refused memory.
+    pub fn revoke() {
+        LEFT_BYTES.set(IS_HELD.get().then_some(0));
+    }
+
+    /// Whether this thread has no cap, and may take memory that it can do without.
     pub fn is_unlimited() -> bool {
         LEFT_BYTES.get().is_none()
     }
@@ -50,6 +63,7 @@ impl Allowance {
 impl Drop for Allowance {
     fn drop(&mut self) {
         LEFT_BYTES.set(None);
+        IS_HELD.set(false);
     }
 }
 

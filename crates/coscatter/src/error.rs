@@ -82,6 +82,12 @@ pub enum Error {
         /// The size of the slice, or of the read's buffers.
         bytes: u64,
     },
+    /// There is no memory to make a [`Halo`](crate::Halo) of a grid.
+    #[error("the system refused {bytes} more bytes for this rank's halo; use more ranks, or raise ulimit -v")]
+    NoMemoryForHalo {
+        /// The size of what was refused.
+        bytes: u64,
+    },
     /// A mistake that concerns this rank alone and makes no round: a read out of range, too many
     /// open rounds, a closed world, a forked child.
     #[error("{0}")]

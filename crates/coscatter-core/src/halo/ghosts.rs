@@ -6,6 +6,7 @@ use super::Halo;
 use super::fields::Shape;
 use super::points::{Point, reserve};
 use super::schedule::{Builder, Schedule};
+use crate::node::Refusal;
 use coscatter_base::{Cuboid, Layout, Order, mix};
 use coscatter_data::combine::NoMemory;
 use std::array::from_fn;
@@ -32,18 +33,20 @@ struct Overlap {
 
 impl Halo {
     /// That of `rank`, whose arrays have so many layers of `ghosts` on both sides of each axis.
-    pub fn of_grid(layout: &Layout, rank: usize, ghosts: &[u64], periodic: &[bool]) -> Result<Halo, String> {
+    pub fn of_grid(layout: &Layout, rank: usize, ghosts: &[u64], periodic: &[bool]) -> Result<Halo, Refusal> {
         let (shape, components) = (layout.shape(), layout.components() as usize);
         if ghosts.len() != shape.len() || periodic.len() != shape.len() {
             return Err(format!(
                 "a grid of shape {shape:?} has not the axes of {ghosts:?} ghosts and {periodic:?}"
-            ));
+            )
+            .into());
         } else if ghosts.iter().zip(shape).any(|(&layers, &extent)| layers > extent.max(LAYERS_OF_ANY_AXIS)) {
             return Err(format!(
                 "{ghosts:?} layers of ghosts are more than a grid of shape {shape:?} has cells"
-            ));
+            )
+            .into());
         } else if components == 0 {
-            return Err("a cell must have a component".into());
+            return Err("a cell must have a component".to_owned().into());
         }
         let layout = match layout.is_grid() {
             true => Ok(layout.clone()),
@@ -59,14 +62,15 @@ impl Halo {
             if extents.iter().try_fold(1_u32, |all, &it| all.checked_mul(it.try_into().ok()?)).is_none() {
                 return Err(format!(
                     "a box of rank {owner} has {extents:?} cells with its ghosts: over 2^32"
-                ));
+                )
+                .into());
             }
             // An empty box lies nowhere, so there are no cells that its ghosts could stand for.
             let array = if its.volume() == 0 { (vec![0; shape.len()], true) } else { (extents, false) };
             arrays.extend((*owner == rank).then_some(array));
         }
         let shape = Shape { arrays, order: layout.order(), components };
-        let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank).map_err(super::lack)?;
+        let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank)?;
         Ok(Halo::new(shape, digest, combine, Some(fill)))
     }
 }
@@ -101,10 +105,9 @@ impl Padding {
         let mut axes = if self.layout.order() == Order::C { [0, 1, 2] } else { [2, 1, 0] };
         let inner = (0..3).max_by_key(|&nth| extents[axes[nth]].min(LONG_LINE)).expect("there are axes");
         axes[inner..].rotate_left(1);
-        let ranges = axes.map(|axis| (start[axis] as u32..(start[axis] + extents[axis]) as u32).collect());
-        product(ranges).map(move |walked| {
+        product(axes.map(|axis| extents[axis] as usize)).map(move |walked| {
             let mut point = Point { array: array as u32, at: [0; 3] };
-            axes.iter().zip(walked).for_each(|(&axis, at)| point.at[axis] = at);
+            axes.iter().zip(walked).for_each(|(&axis, at)| point.at[axis] = start[axis] as u32 + at as u32);
             point
         })
     }
@@ -115,7 +118,9 @@ impl Padding {
         if its.volume() == 0 {
             return overlaps;
         }
-        for pieces in product(from_fn(|axis| self.pieces(its, axis))) {
+        let by_axis: [_; 3] = from_fn(|axis| self.pieces(its, axis));
+        for chosen in product(by_axis.each_ref().map(Vec::len)) {
+            let pieces: [_; 3] = from_fn(|axis| by_axis[axis][chosen[axis]]);
             let region = Cuboid { start: pieces.map(|it| it[1]), end: pieces.map(|it| it[2]) };
             for other in self.layout.cuboids_meeting(&region) {
                 let theirs = &self.boxes[other].1;
@@ -162,8 +167,7 @@ fn receive(schedule: &mut Builder, cells: &[Point]) -> Result<(), NoMemory> {
     groups.try_for_each(|(&cell, same)| schedule.receive(once(cell), same.iter().map(|it| it.1)))
 }
 
-/// Each way to take one item of each list. The last varies fastest.
-fn product<T: Copy>([a, b, c]: [Vec<T>; 3]) -> impl Iterator<Item = [T; 3]> {
-    (0..a.len() * b.len() * c.len())
-        .map(move |nth| [a[nth / c.len() / b.len()], b[nth / c.len() % b.len()], c[nth % c.len()]])
+/// Each index of an array of these extents. The last varies fastest.
+fn product([a, b, c]: [usize; 3]) -> impl Iterator<Item = [usize; 3]> {
+    (0..a * b * c).map(move |nth| [nth / c / b, nth / c % b, nth % c])
 }

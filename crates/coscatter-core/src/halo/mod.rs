@@ -56,11 +56,6 @@ impl Input for Packed {
 /// The memory in which a round's terms are merged. It is taken before the round, since a commit must not fail on one rank.
 pub struct Scratch(Vec<u64>);
 
-/// The complaint of a rank that lacks memory for its halo.
-pub fn lack(NoMemory(bytes): NoMemory) -> String {
-    format!("there is no memory for {bytes} more bytes of its halo")
-}
-
 impl Halo {
     fn new(shape: Shape, digest: u64, combine: Schedule, fill: Option<Schedule>) -> Halo {
         Halo { shape, digest, combine, fill, cache: Mutex::default() }

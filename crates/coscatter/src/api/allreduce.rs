@@ -2,7 +2,7 @@
 
 use crate::api::options::Options;
 use crate::api::world::World;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use coscatter_base::{Collective, Layout, Op};
 use coscatter_data::combine::Element;
 
@@ -62,7 +62,10 @@ impl World {
             let layout = layout.with_components(op.operand_entries() as u32);
             let parts = self.scatter_with(&layout, op, &cells, values, steps.options(options));
             let parts = parts.map_err(|error| steps.cut_short(error))?;
-            let mine = parts.try_local().map_err(|error| steps.refuse(&error.to_string()))?;
+            let mine = parts.try_local().map_err(|error| match error {
+                Error::NoMemory { bytes, .. } => steps.lack(bytes as usize),
+                other => steps.refuse(&other.to_string()),
+            })?;
             self.gather_into(&layout, mine, &cells, &mut out, steps.options(options))?;
         }
         Ok(out)

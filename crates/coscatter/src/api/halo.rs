@@ -12,7 +12,7 @@ use crate::os::spare;
 use crate::progress::requests::RequestQueue;
 use coscatter_base::{Host, JobConfig, Layout, Op, Rank, Round, Spec, Stats, Type};
 use coscatter_core::halo::{self, FieldMut, Fields, Parts, Scratch};
-use coscatter_core::node::{Answer, Call, Request};
+use coscatter_core::node::{Answer, Call, Refusal, Request};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -73,6 +73,7 @@ impl World {
     ///
     /// # Errors
     /// [`Error::Usage`] if the arguments do not fit each other or the job. Ranks that differ in them fail each round.
+    /// [`Error::NoMemoryForHalo`] if the system refuses the memory.
     pub fn halo(
         &self,
         layout: &Layout,
@@ -89,7 +90,10 @@ impl World {
             )));
         }
         let made = halo::Halo::of_grid(layout, self.rank(), ghosts.as_ref(), periodic.as_ref());
-        made.map(|made| self.adopt(made)).map_err(Error::Usage)
+        made.map(|made| self.adopt(made)).map_err(|refusal| match refusal {
+            Refusal::BadInput(why) => Error::Usage(why),
+            Refusal::NoMemory(bytes) => Error::NoMemoryForHalo { bytes: bytes as u64 },
+        })
     }
 
     pub(super) fn adopt(&self, halo: halo::Halo) -> Halo {
@@ -172,7 +176,12 @@ impl Halo {
 
     /// Like [`World::refuse`], with this halo's deadline. Collective.
     pub fn refuse(&self, why: &str) -> Error {
-        let error = self.shared.requests.refuse_within(why, self.deadline);
+        spare::make_room();
+        self.fail(Call::refusal(why))
+    }
+
+    fn fail(&self, call: impl Into<Call>) -> Error {
+        let error = self.shared.requests.fail(call, self.deadline);
         self.note_call(Some(&error));
         self.note_error(error, None)
     }
@@ -182,7 +191,7 @@ impl Halo {
     pub fn exchange(&self, op: Option<Op>, fields: &mut [FieldMut]) -> Result<Stats> {
         let (_call, Shared { requests, rank, .. }) = (crate::OneCall::enter(), &*self.shared);
         self.check_not_forked()?;
-        let (fields, call, merge, layout) = self.prepare(op, fields).map_err(|why| self.refuse(&why))?;
+        let (fields, call, merge, layout) = self.prepare(op, fields).map_err(|refusal| self.fail(refusal))?;
         let answer = requests.call(call, self.deadline, None)?;
         self.note_call(None);
         self.conclude(Scattered::new(requests, *rank, &layout, answer), Some((merge, fields)))
@@ -197,10 +206,14 @@ impl Halo {
     ) -> Result<PendingHalo> {
         let (_call, Shared { requests, rank, job, .. }) = (crate::OneCall::enter(), &*self.shared);
         self.check_not_forked()?;
-        let (call, merge, layout) = match arguments.and_then(|(op, fields)| self.prepare(op, fields)) {
-            Ok((_, call, merge, layout)) => (call, Some(merge), layout),
-            Err(why) => (Call::refusal(&why), None, Layout::blocks(1, 1)),
-        };
+        let (call, merge, layout) =
+            match arguments.map_err(Refusal::from).and_then(|(op, fields)| self.prepare(op, fields)) {
+                Ok((_, call, merge, layout)) => (call, Some(merge), layout),
+                Err(refusal) => {
+                    spare::make_room();
+                    (refusal.into(), None, Layout::blocks(1, 1))
+                }
+            };
         let pending = Pending::begin((requests, *rank, &job.0), (call, stay), layout, self.deadline, None);
         self.note_call(pending.as_ref().err());
         match pending {
@@ -255,12 +268,11 @@ impl Halo {
         &'a self,
         op: Option<Op>,
         fields: &'a mut [FieldMut],
-    ) -> Result<(Fields<'a>, Call, Merge, Layout), String> {
+    ) -> Result<(Fields<'a>, Call, Merge, Layout), Refusal> {
         let Shared { requests, job: (job_config, host), halo, .. } = &*self.shared;
         let fields = self.check(op, fields)?;
-        let scratch = halo.scratch(&fields).map_err(halo::lack)?;
-        let call = crate::with_default_floats(|| halo.call((job_config, *host), &fields, self.tag));
-        let call = call.map_err(halo::lack)?;
+        let scratch = halo.scratch(&fields)?;
+        let call = crate::with_default_floats(|| halo.call((job_config, *host), &fields, self.tag))?;
         let Call::Patterned { spec, pattern, input } = &call else { unreachable!("a halo has a pattern") };
         let (spec, layout) = (*spec, pattern.layout().clone());
         requests.expect_scatter(job_config, &layout, input.writes().values.shape().1);

@@ -3,7 +3,7 @@
 use crate::api::scattered::Scattered;
 use crate::error::{Error, Result};
 use coscatter_base::{Layout, Order};
-use coscatter_core::node::Call;
+use coscatter_core::node::Refusal;
 use coscatter_data::combine::Element;
 use std::borrow::Cow;
 use std::ops::Range;
@@ -54,25 +54,10 @@ fn rows_of_box(
     })
 }
 
-/// Why a caller's array could not be copied for its round.
-pub(crate) enum NoCopy {
-    BadInput(String),
-    NoMemory { bytes: usize },
-}
-
-impl From<NoCopy> for Call {
-    fn from(reason: NoCopy) -> Call {
-        match reason {
-            NoCopy::BadInput(why) => Call::refusal(&why),
-            NoCopy::NoMemory { bytes } => Call::NoMemory(bytes),
-        }
-    }
-}
-
 /// An empty vector with room for so many values.
-pub(crate) fn room_for_copy<T>(values: usize) -> Result<Vec<T>, NoCopy> {
+pub(crate) fn room_for_copy<T>(values: usize) -> Result<Vec<T>, Refusal> {
     let (mut copy, bytes) = (Vec::new(), values.saturating_mul(size_of::<T>()));
-    copy.try_reserve_exact(values).map_err(|_| NoCopy::NoMemory { bytes })?;
+    copy.try_reserve_exact(values).map_err(|_| Refusal::NoMemory(bytes))?;
     Ok(copy)
 }
 
@@ -81,11 +66,11 @@ pub(crate) fn inside<'a, T: Element>(
     place: (&Layout, usize),
     ghosts: &[u64],
     padded: &'a [T],
-) -> Result<Cow<'a, [T]>, NoCopy> {
+) -> Result<Cow<'a, [T]>, Refusal> {
     if ghosts.iter().all(|&layers| layers == 0) {
         return Ok(padded.into());
     }
-    let rows = rows(place, ghosts, padded.len()).map_err(NoCopy::BadInput)?;
+    let rows = rows(place, ghosts, padded.len()).map_err(Refusal::BadInput)?;
     let mut block = room_for_copy(rows.clone().map(|row| row.len()).sum())?;
     rows.for_each(|row| block.extend_from_slice(&padded[row]));
     Ok(block.into())
@@ -106,8 +91,8 @@ impl<T: Element> Scattered<T> {
         let (place, ghosts) = ((self.layout(), self.rank()), ghosts.as_ref());
         let unfit = |why| Error::Usage(format!("cannot merge round {}: {why}", self.round()));
         let copy = inside(place, ghosts, padded).map_err(|reason| match reason {
-            NoCopy::BadInput(why) => unfit(why),
-            NoCopy::NoMemory { bytes } => Error::NoMemory { round: self.round(), bytes: bytes as u64 },
+            Refusal::BadInput(why) => unfit(why),
+            Refusal::NoMemory(bytes) => Error::NoMemory { round: self.round(), bytes: bytes as u64 },
         });
         let Cow::Owned(mut block) = copy? else {
             return self.merge_into(padded);

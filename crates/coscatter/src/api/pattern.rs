@@ -3,7 +3,7 @@
 use crate::api::input::{self, Owner};
 use crate::api::item::Item;
 use crate::api::options::Options;
-use crate::api::padded::{self, NoCopy, room_for_copy};
+use crate::api::padded::{self, room_for_copy};
 use crate::api::pending::{Pending, Stay};
 use crate::api::rewritten::copies_in_a_cell;
 use crate::api::scattered::Scattered;
@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::RequestQueue;
 use coscatter_base::{JobConfig, Layout, Op, Rank, Stats};
-use coscatter_core::node::Call;
+use coscatter_core::node::{Call, Refusal};
 use coscatter_data::combine::Element;
 use std::borrow::Cow;
 use std::fmt;
@@ -81,7 +81,7 @@ impl Pattern {
     }
 
     /// A copy of a single value for each write, since a replay reads the values in any order.
-    fn spread<T: Element>(&self, values: &[T], options: &Options<T>) -> Result<Option<Vec<T>>, NoCopy> {
+    fn spread<T: Element>(&self, values: &[T], options: &Options<T>) -> Result<Option<Vec<T>>, Refusal> {
         if !options.has_single_value || copies_in_a_cell(self.layout(), values.len()).is_none() {
             return Ok(None);
         }

@@ -8,7 +8,7 @@ use crate::api::steps::{Progress, Steps};
 use crate::api::world::World;
 use crate::error::Result;
 use coscatter_base::{Collective, Layout, Op};
-use coscatter_core::halo::{self, Lists, Rendezvous};
+use coscatter_core::halo::{Lists, Rendezvous};
 use coscatter_data::combine::NoMemory;
 
 /// Shared nodes.
@@ -36,7 +36,7 @@ impl World {
 
     fn meet(&self, ids: &mut dyn ExactSizeIterator<Item = u64>) -> Result<Halo> {
         let steps = self.steps(Collective::Shared, &[], None)?;
-        let refuse = |lacking| steps.refuse(&halo::lack(lacking));
+        let refuse = |NoMemory(bytes)| steps.lack(bytes);
         let (mut rendezvous, claims) = Rendezvous::begin(ids, self.size()).map_err(refuse)?;
         let is_same =
             |it: &Progress| matches!(it, Progress::Shared(earlier) if earlier.has_ids_of(&rendezvous));

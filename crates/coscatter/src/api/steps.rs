@@ -74,6 +74,11 @@ impl<'a> Steps<'a> {
         self.requests.refuse_within(why, self.time_left())
     }
 
+    /// Fails the next round as out of memory.
+    pub fn lack(&self, bytes: usize) -> Error {
+        self.requests.fail(Call::NoMemory(bytes), self.time_left())
+    }
+
     /// So many zeros. Without the memory for them, the next round is refused.
     pub fn array<T: Element>(&self, values: usize) -> Result<Vec<T>> {
         self.requests.output_within(values, self.time_left())

@@ -5,12 +5,13 @@
 
 use crate::os::free_lists::{Class, FreeLists, if_lent};
 use crate::os::signals::Blocked;
+use coscatter_os::Allowance;
 use dlmalloc::Dlmalloc;
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::{Cell, UnsafeCell};
+use std::cell::UnsafeCell;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32, AtomicUsize};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 
 /// From this size on an allocation is a mapping of its own.
@@ -22,7 +23,7 @@ const IDLE_BYTES: usize = 1 << 20;
 /// No page is smaller.
 const PAGE_BYTES: usize = 4096;
 /// For when the heap cannot grow. The engine notices a new limit only at its next turn, and can't fail its small allocations.
-const RESERVE_BYTES: usize = 8 << 20;
+pub(crate) const RESERVE_BYTES: usize = 8 << 20;
 /// A caller's allocations beyond this size can fail cleanly, and must leave the reserve to those that can't.
 const CALLERS_BYTES: usize = 4 << 10;
 
@@ -45,6 +46,24 @@ static STOCKED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Lets so much free memory stay resident, for which a world's budget has room.
 pub(crate) fn allow_idle(bytes: usize) {
     STOCKED_BYTES.fetch_max(bytes, Relaxed);
+}
+
+/// The system has refused the heap memory since the reserve was last renewed.
+static IS_REFUSED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn was_refused() -> bool {
+    IS_REFUSED.load(Relaxed)
+}
+
+/// Ends a shortage. Some of what was taken from the reserve is never freed, so the next shortage gets a whole one again.
+pub(crate) fn renew_reserve() {
+    if let Pages::Reserved { next } = lock().0.reserve.allocator_mut() {
+        let next = next.get_mut();
+        if next.is_null() {
+            *next = map(RESERVE_BYTES);
+        }
+        IS_REFUSED.store(next.is_null(), Relaxed);
+    }
 }
 
 impl Heaps {
@@ -132,11 +151,14 @@ static HEAPS: Renewable = Renewable(UnsafeCell::new(new_heaps(false)));
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 /// Counts new beginnings. It is kept in a byte after each allocation, since memory of earlier heaps can't be freed.
 static GENERATION: AtomicU8 = AtomicU8::new(0);
+/// The bit of that byte which marks an allocation from the reserve. The count lies above it.
+const RESERVED: u8 = 1;
 
 const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
+    let next = AtomicPtr::new(if is_reserve_gone { null_mut() } else { (&raw mut RESERVE).cast() });
     Mutex::new(Heaps {
         main: Dlmalloc::new_with_allocator(Pages::Mapped),
-        reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
+        reserve: Dlmalloc::new_with_allocator(Pages::Reserved { next }),
         idle_bytes: 0,
         purged_chunks: 0,
         allocations: 0,
@@ -152,7 +174,7 @@ extern "C" fn in_child() {
     let _blocked = Blocked::new();
     PROCESS.store(std::process::id(), Relaxed);
     if matches!(heaps().try_lock(), Err(TryLockError::WouldBlock)) {
-        GENERATION.fetch_add(1, Relaxed);
+        GENERATION.fetch_add(RESERVED << 1, Relaxed);
         // SAFETY: this is the child's only thread, and it is in no allocation.
         unsafe { HEAPS.0.get().write(new_heaps(true)) };
     }
@@ -176,10 +198,6 @@ extern "C" fn unmap_if_empty() {
         // SAFETY: nothing in it is in use.
         unsafe { empty.destroy() };
     }
-}
-
-fn is_reserved(start: *mut u8) -> bool {
-    start.addr().wrapping_sub((&raw const RESERVE).addr()) < RESERVE_BYTES
 }
 
 /// The fields are dropped in this order: the lock is free before a handler runs.
@@ -207,10 +225,10 @@ fn wait_for_lock() -> MutexGuard<'static, Heaps> {
 
 /// # Safety
 /// `start` must be null, or have room for a byte beyond `bytes`.
-unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
+unsafe fn marked(start: *mut u8, bytes: usize, heap: u8) -> *mut u8 {
     if !start.is_null() {
         // SAFETY: the caller's.
-        unsafe { start.add(bytes).write(GENERATION.load(Relaxed)) };
+        unsafe { start.add(bytes).write(GENERATION.load(Relaxed) | heap) };
     }
     start
 }
@@ -221,7 +239,14 @@ unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
 /// It must have been [`marked`], and this process must have taken the lock before.
 unsafe fn is_of_these_heaps(start: *mut u8, bytes: usize) -> bool {
     // SAFETY: the caller's.
-    unsafe { start.add(bytes).read() == GENERATION.load(Relaxed) }
+    unsafe { start.add(bytes).read() & !RESERVED == GENERATION.load(Relaxed) }
+}
+
+/// # Safety
+/// It must have been [`marked`].
+unsafe fn is_reserved(start: *mut u8, bytes: usize) -> bool {
+    // SAFETY: the caller's.
+    unsafe { start.add(bytes).read() & RESERVED != 0 }
 }
 
 /// What a heap is asked for. A small chunk must suit any later allocation of its class.
@@ -233,6 +258,8 @@ fn chunk_bytes(bytes: usize, align: usize) -> usize {
 ///
 /// A Rust program has one allocator, which the engine shares. If its signal handlers can run for as long as
 /// `COSCATTER_TIMEOUT`, it needs this one. On the program's threads, each small allocation then takes two system calls.
+///
+/// It also has a reserve, on which the engine fails its round if another thread or process takes the last memory.
 ///
 /// ```
 /// #[global_allocator]
@@ -256,18 +283,21 @@ unsafe impl GlobalAlloc for Allocator {
         if let Some(chunk) = Class::of(bytes + 1, align).and_then(|class| if_lent(|lists| lists.pop(class))?)
         {
             // SAFETY: it has its class's size.
-            return unsafe { marked(chunk.as_ptr(), bytes) };
+            return unsafe { marked(chunk.as_ptr(), bytes, 0) };
         }
         let Locked(heaps, blocked) = &mut lock();
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
             let mut start = heaps.main.malloc(chunk_bytes(bytes, align), align);
             heaps.count(0, chunk_bytes(bytes, align));
-            if start.is_null() && (bytes <= CALLERS_BYTES || blocked.was_blocked()) {
+            let is_reserved = start.is_null() && (bytes <= CALLERS_BYTES || blocked.was_blocked());
+            if is_reserved {
+                IS_REFUSED.store(true, Relaxed);
+                Allowance::revoke();
                 start = heaps.reserve.malloc(chunk_bytes(bytes, align), align);
             }
             heaps.allocations += usize::from(!start.is_null());
-            marked(start, bytes)
+            marked(start, bytes, if is_reserved { RESERVED } else { 0 })
         }
     }
 
@@ -289,10 +319,11 @@ unsafe impl GlobalAlloc for Allocator {
                 libc::munmap(start.cast(), layout.size());
                 return;
             }
-            if layout.size() >= RETURNED_BYTES && !is_reserved(start) {
+            let is_reserved = is_reserved(start, layout.size());
+            if layout.size() >= RETURNED_BYTES && !is_reserved {
                 return_pages(start, layout.size());
             }
-            if let Some(class) = Class::of(layout.size() + 1, layout.align()).filter(|_| !is_reserved(start))
+            if let Some(class) = Class::of(layout.size() + 1, layout.align()).filter(|_| !is_reserved)
                 && if_lent(|lists| is_of_these_heaps(start, layout.size()) && lists.push(class, start))
                     == Some(true)
             {
@@ -303,7 +334,7 @@ unsafe impl GlobalAlloc for Allocator {
                 return;
             }
             let (heaps, bytes, align) = (&mut *locked.0, layout.size(), layout.align());
-            if is_reserved(start) {
+            if is_reserved {
                 heaps.reserve.free(start, chunk_bytes(bytes, align), align);
             } else {
                 heaps.main.free(start, chunk_bytes(bytes, align), align);
@@ -322,11 +353,11 @@ unsafe impl GlobalAlloc for Allocator {
                     return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
                 }
                 _ if Class::of(old_bytes.max(bytes) + 1, align).is_some() => null_mut(),
-                (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start) => {
+                (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start, old_bytes) => {
                     let mut locked = lock();
                     let [old, new] = [old_bytes, bytes].map(|bytes| chunk_bytes(bytes, align));
                     let resized = match is_of_these_heaps(start, old_bytes) {
-                        true => marked(locked.0.main.realloc(start, old, align, new), bytes),
+                        true => marked(locked.0.main.realloc(start, old, align, new), bytes, 0),
                         false => null_mut(),
                     };
                     locked.0.count(old, if resized.is_null() { old } else { new });
@@ -364,7 +395,8 @@ enum Pages {
     /// As mapped, during a purge.
     Refused,
     Reserved {
-        is_given: Cell<bool>,
+        /// The segment that it gets when it is full, or null.
+        next: AtomicPtr<u8>,
     },
 }
 
@@ -376,8 +408,7 @@ unsafe impl dlmalloc::Allocator for Pages {
         match self {
             Pages::Mapped => (map(bytes), bytes, 0),
             Pages::Refused => (null_mut(), 0, 0),
-            Pages::Reserved { is_given } if is_given.replace(true) => (null_mut(), 0, 0),
-            Pages::Reserved { .. } => ((&raw mut RESERVE).cast(), RESERVE_BYTES, FOREIGN),
+            Pages::Reserved { next } => (next.swap(null_mut(), Relaxed), RESERVE_BYTES, FOREIGN),
         }
     }
 

@@ -4,6 +4,7 @@
 //! highest block. malloc gives memory back to the kernel only from the top of a thread's arena, so what lies below that block stays.
 //! Under another allocator this may gain nothing. See journal/fresh-pages.md.
 
+use crate::os::allocator;
 use coscatter_base::{JobConfig, Stats};
 use std::hint::black_box;
 use std::sync::Mutex;
@@ -23,12 +24,13 @@ const ENTRY_BYTES: u64 = 32;
 const PAGE_BYTES: usize = 4096;
 
 /// It writes one byte of each page. Filling them would cost milliseconds even where they are resident, and empty the cache.
-fn resident_block() -> Vec<u8> {
-    let mut block = Vec::with_capacity(BLOCK_BYTES);
+fn resident_block() -> Option<Vec<u8>> {
+    let mut block = Vec::new();
+    block.try_reserve_exact(BLOCK_BYTES).ok().filter(|()| !allocator::was_refused())?;
     for at in (0..BLOCK_BYTES).step_by(PAGE_BYTES).chain([BLOCK_BYTES - 1]) {
         block.spare_capacity_mut()[at].write(u8::MAX);
     }
-    black_box(block)
+    Some(black_box(block))
 }
 
 /// The reserve in one thread's arena.
@@ -64,7 +66,8 @@ impl Reserve {
             return;
         }
         let count = self.wanted_bytes.swap(0, Relaxed) / BLOCK_BYTES;
-        let blocks = Vec::from_iter((0..count).map(|_| resident_block()));
+        let mut blocks = Vec::with_capacity(count);
+        blocks.extend((0..count).map_while(|_| resident_block()));
         if let Some(highest) = blocks.into_iter().max_by_key(|block| block.as_ptr())
             && let Ok(mut top) = self.top.try_lock()
             && highest.as_ptr() > top.as_ptr()

@@ -4,13 +4,17 @@
 //! there is room for those, and the large ones may take only what lies beyond. Otherwise
 //! the rank votes no, and gives up an emergency reserve so that it can still say so.
 //!
+//! Where memory can end short of any limit that can be read, a trial mapping says whether there is room.
+//!
 //! Ranks that catch up cannot be refused. Their blocks are then read in short batches, which live on that reserve too.
 
+use crate::os::allocator;
 use coscatter_base::{BATCH_BYTES, JobConfig, SHORT_BATCH_BYTES, Time};
 use coscatter_os::{Allowance, Region, standard_streams};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 /// Enough for votes and the connections that they need. Where its heap cannot grow, malloc asks for 1 MiB at a time.
@@ -20,6 +24,12 @@ const RESERVE_BYTES: usize = 4 << 20;
 const LIMITS_LIFE: Duration = Duration::from_millis(1);
 /// How long the reserve is not taken back after it has been given up for a batch, which another thread reads.
 const BATCH_LIFE: Duration = Duration::from_secs(1);
+
+/// Whether the kernel refuses memory once the machine's is all promised.
+static IS_OVERCOMMIT_STRICT: LazyLock<bool> = LazyLock::new(|| {
+    let (file, mut mode) = (standard_streams::avoid(|| File::open("/proc/sys/vm/overcommit_memory")), [0]);
+    file.is_ok_and(|file| file.read_exact_at(&mut mode, 0).is_ok()) && mode == *b"2"
+});
 
 #[derive(Clone, Copy)]
 pub(super) enum Room {
@@ -31,11 +41,11 @@ pub(super) enum Room {
 }
 
 impl Room {
-    pub fn allowance(self) -> Option<Allowance> {
+    pub fn allowance(self) -> Allowance {
         match self {
-            Room::Unlimited => None,
-            Room::Spare(bytes) => Some(Allowance::of(bytes)),
-            Room::Lacking(_) => Some(Allowance::of(0)),
+            Room::Unlimited => Allowance::unlimited(),
+            Room::Spare(bytes) => Allowance::of(bytes),
+            Room::Lacking(_) => Allowance::of(0),
         }
     }
 
@@ -66,6 +76,10 @@ fn limits() -> [Option<u64>; 2] {
     [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current)
 }
 
+fn may_end_unseen() -> bool {
+    *IS_OVERCOMMIT_STRICT || allocator::was_refused()
+}
+
 impl Headroom {
     pub fn new(job_config: &JobConfig) -> Headroom {
         Headroom { reserve: Region::anonymous(RESERVE_BYTES), ..Headroom::without_reserve(job_config) }
@@ -83,7 +97,7 @@ impl Headroom {
     }
 
     pub fn is_unlimited(&self) -> bool {
-        self.limits == [None; 2]
+        self.limits == [None; 2] && !may_end_unseen()
     }
 
     /// Has the next [`measure`](Headroom::measure) read the limits anew.
@@ -120,8 +134,22 @@ impl Headroom {
         if free_bytes < (RESERVE_BYTES + 2 * BATCH_BYTES) as u64 { SHORT_BATCH_BYTES } else { BATCH_BYTES }
     }
 
-    /// Nothing if there is no limit, or no `/proc`. It reads the kernel's count: a trial mapping could make the program's own fail.
+    /// Nothing if no end of the memory is in sight.
     fn free_bytes(&mut self) -> Option<u64> {
+        let counted = self.bytes_within_limits();
+        let ample_bytes = self.turn_bytes + RESERVE_BYTES + allocator::RESERVE_BYTES;
+        if may_end_unseen() && counted.is_none_or(|free| free >= 2 * ample_bytes as u64) {
+            if Region::anonymous(ample_bytes).is_none() {
+                return Some(0);
+            } else if allocator::was_refused() {
+                allocator::renew_reserve();
+            }
+        }
+        counted
+    }
+
+    /// Nothing if there is no limit, or no `/proc`. It reads the kernel's count: a trial mapping could make the program's own fail.
+    fn bytes_within_limits(&mut self) -> Option<u64> {
         self.limits.iter().flatten().next()?;
         if self.statm.is_none() {
             self.statm = standard_streams::avoid(|| File::open("/proc/self/statm")).ok();
