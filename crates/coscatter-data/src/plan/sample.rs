@@ -53,7 +53,7 @@ pub(super) struct Tally {
 }
 
 /// Takes one rank's sample.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Sampler {
     salt: u64,
     /// One cell in `2^level` is kept.
@@ -114,18 +114,34 @@ impl Sampler {
         }
     }
 
-    fn insert(&mut self, cell: u64, writes: u8) {
+    /// Where the table has this cell, or would.
+    fn place(&self, cell: u64) -> usize {
         let mask = self.table.len() - 1;
         let mut at = (hash(cell, self.salt) << self.level >> 48) as usize & mask;
-        while self.table[at] != cell {
-            if self.table[at] == VACANT {
-                (self.table[at], self.writes[at]) = (cell, writes);
-                self.kept += 1;
-                return;
-            }
+        while self.table[at] != cell && self.table[at] != VACANT {
             at = (at + 1) & mask;
         }
+        at
+    }
+
+    fn insert(&mut self, cell: u64, writes: u8) {
+        let at = self.place(cell);
+        if self.table[at] == VACANT {
+            (self.table[at], self.writes[at]) = (cell, 0);
+            self.kept += 1;
+        }
         self.writes[at] = (self.writes[at] + writes).min(MOST_UNCOMBINED);
+    }
+
+    /// One that has seen the cells of both, which share a hash. A cell that both have keeps the writes of one.
+    pub fn or(self, other: Sampler) -> Sampler {
+        let (mut coarser, finer) = if self.level >= other.level { (self, other) } else { (other, self) };
+        for (cell, writes) in finer.survivors() {
+            if coarser.table[coarser.place(cell)] != cell {
+                (0..writes).for_each(|_| coarser.keep(cell));
+            }
+        }
+        coarser
     }
 
     /// The cells in the table that belong at this level. Each is a coin toss, so there is no branch.
@@ -172,11 +188,16 @@ impl Sample {
     }
 
     /// Adds the sample of other ranks of the same host and round. The result is of bounded size.
+    ///
+    /// Samples of different hashes are thinned at the right rate too, but a cell of both then counts twice.
     pub fn unite(&mut self, other: Sample) {
         let salt = if self.gaps.is_empty() { other.salt } else { self.salt };
         let mut level = self.level.max(other.level).min(TOP_LEVEL);
-        let mut cells: Vec<(u64, Tally)> = self.cells().chain(other.cells()).collect();
-        cells.retain(|&(cell, _)| survives(hash(cell, salt), level));
+        let rises = |cell, from: u8, to: u8| from >= to || survives(hash(cell, salt) << from, to - from);
+        let mut cells = Vec::with_capacity(self.gaps.len() + other.gaps.len());
+        for sample in [&*self, &other] {
+            cells.extend(sample.cells().filter(|&(cell, _)| rises(cell, sample.level, level)));
+        }
         // The stable sort finds the two runs and only merges them.
         cells.sort_by_key(|&(cell, _)| cell);
         cells.dedup_by(|(next, more), (kept, tally)| {
@@ -187,7 +208,7 @@ impl Sample {
         });
         while cells.len() > Sample::room_of_host(level) && level < TOP_LEVEL {
             level += 1;
-            cells.retain(|&(cell, _)| survives(hash(cell, salt), level));
+            cells.retain(|&(cell, _)| rises(cell, level - 1, level));
         }
         let binades = self.binades.max(other.binades);
         *self = Sample { binades, ..Sample::new(salt, level, cells.into_iter().take(MOST_CELLS_OF_HOST)) };

@@ -9,6 +9,7 @@ mod buckets;
 mod checksum;
 mod early;
 mod filter;
+mod forecast;
 mod input;
 mod lender;
 mod order;
@@ -50,6 +51,7 @@ use buckets::Cutter;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
 use coscatter_os::Region;
 use early::Neighbourhood;
+use forecast::Forecast;
 use input::Observer;
 use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
@@ -87,6 +89,7 @@ pub(crate) struct Kept {
     cutter: Cutter,
     neighbourhood: Neighbourhood,
     link_is_slow: bool,
+    forecast: Forecast,
     /// Gathers keep their own, so that steps of both kinds don't undo each other's.
     gather_claims: Claims,
     gather_neighbourhood: Neighbourhood,
@@ -118,6 +121,7 @@ pub(crate) struct Source {
     pub is_early: bool,
     neighbourhood: Neighbourhood,
     link_is_slow: bool,
+    forecast: Forecast,
     own: Own,
     /// What the pool has given up to accumulators.
     pub ceded_bytes: usize,
@@ -140,12 +144,13 @@ impl Source {
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
         pattern: Option<(Arc<Order>, bool)>,
-        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, .. }): (
+        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, forecast, .. }): (
             Arc<Region>,
             &mut Kept,
         ),
     ) -> Source {
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
+        let round = if input.is_read_once() { forecast::ROUND } else { round };
         let expected = input.expected_values();
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
         let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
@@ -197,6 +202,7 @@ impl Source {
             is_early,
             neighbourhood: neighbourhood.next_round(),
             link_is_slow: false,
+            forecast: std::mem::take(forecast),
             own: Own::default(),
             ceded_bytes,
             reader,
@@ -295,7 +301,7 @@ impl Source {
             let rest = self.rest.take_if(|_| self.own.reserve_page(context, &mut self.pool));
             return Ok((rest.is_some(), rest));
         };
-        let mut observer = Some(&mut self.observer).filter(|_| !self.has_found);
+        let mut observer = Some(&mut self.observer).filter(|it| !self.has_found || it.sampler.is_some());
         let (pool, stats) = (&mut self.pool, &mut outbox.stats);
         match (&mut self.partitioner, &mut self.reader) {
             (Partitioner::Passes(it), None) => it.work(link, (input, observer, None), (pool, stats)),
@@ -350,6 +356,11 @@ impl Source {
                 let all = 0..context.routes.tiling.layout().count(writes.cells);
                 input::sample((&writes, all), &context.routes.tiling, taken.as_mut())?;
             }
+            let is_open = input.is_read_once() && self.partitioner.passes().is_some_and(Passes::is_reading);
+            if is_open {
+                self.observer.sampler.clone_from(&taken);
+                taken = taken.map(|seen| self.forecast.complete(context.routes.tiling.layout(), seen));
+            }
             let mut sample = match &self.partitioner {
                 _ if self.is_early => None,
                 Partitioner::Passes(_) => taken.map(Sampler::finish),
@@ -359,8 +370,7 @@ impl Source {
                 sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
             }
             let mut exponents = exponents.unwrap_or_default();
-            exponents.is_open =
-                input.is_read_once() && self.partitioner.passes().is_some_and(Passes::is_reading);
+            exponents.is_open = is_open;
             self.source_report = Some(SourceReport {
                 sample,
                 exponents,
@@ -371,6 +381,9 @@ impl Source {
             });
         }
         self.input.take_if(|_| until == context.sweeps());
+        if let Some(whole) = self.observer.sampler.take_if(|_| self.input.is_none()) {
+            self.forecast.note(context.routes.tiling.layout(), whole);
+        }
         Ok(is_first)
     }
 
@@ -537,7 +550,7 @@ impl Source {
     pub fn end(mut self, kept: &mut Kept) {
         (kept.buffers, kept.neighbourhood) = (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
         self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
-        kept.link_is_slow = self.link_is_slow;
+        (kept.link_is_slow, kept.forecast) = (self.link_is_slow, self.forecast);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

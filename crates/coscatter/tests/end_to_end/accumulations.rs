@@ -60,24 +60,32 @@ fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_e
     );
 }
 
-#[test]
-#[should_panic(expected = "nothing was moved away from the hot owner")]
-fn known_issue_an_accumulation_does_not_relieve_an_owner_whose_hot_writes_come_late() {
+fn assert_that_a_late_hot_block_is_moved_in_step(steps: usize) {
     const BLOCK: u64 = 200_000;
+    let step = |world: &coscatter::World| {
+        let mut writes = world.accumulate(&Layout::blocks(6 * BLOCK, 6), Sum, Options::new()).unwrap();
+        // More than the budget holds, for a twentieth of the other blocks' cells, and then all of the last one's.
+        let calm = Vec::from_iter((0..5 * BLOCK).step_by(20));
+        (0..40).for_each(|_| writes.add(&calm, &calm).unwrap());
+        let hot = Vec::from_iter(5 * BLOCK..6 * BLOCK);
+        writes.add(&hot, &hot).unwrap();
+        writes.finish().unwrap().stats().hot_ranges.iter().any(|range| range.start >= 5 * BLOCK)
+    };
     let moved = job_with(
         &[1; 6],
         |config| config.budget_bytes = 16 << 20,
-        |world| {
-            let mut writes = world.accumulate(&Layout::blocks(6 * BLOCK, 6), Sum, Options::new()).unwrap();
-            // More than the budget holds for the other blocks, and then the last one alone.
-            for cells in
-                [0..5 * BLOCK, 0..5 * BLOCK].into_iter().chain(std::iter::repeat_n(5 * BLOCK..6 * BLOCK, 20))
-            {
-                let cells = Vec::from_iter(cells);
-                writes.add(&cells, &cells).unwrap();
-            }
-            writes.finish().unwrap().stats().hot_ranges.iter().any(|range| range.start >= 5 * BLOCK)
-        },
+        |world| (0..steps).fold(false, |_, _| step(world)),
     );
     assert!(moved.contains(&true), "nothing was moved away from the hot owner");
+}
+
+#[test]
+fn a_later_accumulation_relieves_an_owner_whose_hot_writes_come_late() {
+    assert_that_a_late_hot_block_is_moved_in_step(2);
+}
+
+#[test]
+#[should_panic(expected = "nothing was moved away from the hot owner")]
+fn known_issue_a_first_accumulation_does_not_relieve_an_owner_whose_hot_writes_come_late() {
+    assert_that_a_late_hot_block_is_moved_in_step(1);
 }
