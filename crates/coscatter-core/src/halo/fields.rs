@@ -3,9 +3,9 @@
 //! Invariant: [`Fields`] are made only for arrays of a halo's own [`Shape`], within which all of that halo's points lie.
 
 use super::overlap::{Footprint, overlapping_pair};
-use super::points::{Line, Points, cut};
+use super::points::{Line, Points, cut, product};
 use coscatter_base::{BadInput, Collective, HaloSpec, Op, Order, Purpose, Type, mix};
-use coscatter_data::combine::Element;
+use coscatter_data::combine::{Element, fills, identity};
 use coscatter_os::cpu::prefetch;
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -128,22 +128,34 @@ struct Column {
 }
 
 impl Column {
+    #[inline(always)]
+    fn at(&self, indices: [u32; 3]) -> *mut u8 {
+        self.first.wrapping_offset((0..3).map(|axis| indices[axis] as isize * self.strides[axis]).sum())
+    }
+
     /// Where a line begins, and its stride.
     #[inline(always)]
     fn of(&self, line: &Line) -> (*mut u8, isize) {
-        let within = (0..3).map(|axis| line.first.at[axis] as isize * self.strides[axis]).sum();
-        (self.first.wrapping_offset(within), self.strides[line.axis])
+        (self.at(line.first.at), self.strides[line.axis])
     }
 }
 
 impl Shape {
     /// If each field is one row that holds all its arrays, one after another: those arrays.
-    fn split<'a>(&self, rows: &'a [FieldMut]) -> Option<Vec<FieldMut<'a>>> {
+    fn split<'a>(&self, rows: &'a [FieldMut], pads_empty_boxes: bool) -> Option<Vec<FieldMut<'a>>> {
+        let lengths = self.arrays.iter().map(|(extents, is_empty)| match *is_empty && !pads_empty_boxes {
+            true => 0,
+            false => extents.iter().product::<usize>() * self.components,
+        });
+        // Where all arrays are empty, each would pass for a whole field.
+        let may_be_rows = lengths.clone().any(|values| values > 0)
+            || !rows.len().is_multiple_of(self.arrays.len())
+            || rows.iter().all(|it| it.is_whole);
+        (self.arrays.len() > 1 && may_be_rows).then_some(())?;
         let mut arrays = Vec::new();
         for row in rows {
             let (&[(mut left, stride)], mut first) = (row.axes.as_deref()?, row.first) else { return None };
-            for (extents, _) in &self.arrays {
-                let values = extents.iter().product::<usize>() * self.components;
+            for values in lengths.clone() {
                 left = left.checked_sub(values)?;
                 arrays.push(FieldMut { first, axes: Some(vec![(values, stride)]), ..*row });
                 first = first.wrapping_offset(stride.wrapping_mul(values as isize));
@@ -161,11 +173,9 @@ impl Shape {
         if !has_no_items && axes.iter().any(|&(extent, stride)| extent > 1 && stride == 0) {
             return Err("has a stride of 0, so that its cells share their memory".into());
         }
-        if *is_empty && !has_no_items {
-            return Err("has items for an empty box, which has no ghosts; give an array with no items".into());
-        }
+        let is_excused = *is_empty && has_no_items;
         let components = match axes {
-            &[(values, stride)] if *is_empty || Some(values) == cells.checked_mul(self.components) => {
+            &[(values, stride)] if is_excused || Some(values) == cells.checked_mul(self.components) => {
                 let mut step = stride.wrapping_mul(self.components as isize);
                 for nth in 0..dimensions {
                     let axis = if self.order == Order::C { dimensions - 1 - nth } else { nth };
@@ -177,7 +187,7 @@ impl Shape {
             _ if axes.len() == dimensions + 1 => axes[dimensions],
             _ => (0, 0),
         };
-        let has_extents = *is_empty || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
+        let has_extents = is_excused || axes.iter().zip(due).all(|(axis, &due)| axis.0 == due);
         if !has_extents || components.0 == 0 {
             let found = Vec::from_iter(axes.iter().map(|axis| axis.0));
             let due = Vec::from_iter(due.iter().chain(Some(&self.components).filter(|&&it| it > 1)));
@@ -215,6 +225,8 @@ pub struct Fields<'a> {
     widths: Vec<usize>,
     /// By array: each value of a cell.
     columns: Vec<Vec<Column>>,
+    /// The ghosts of empty boxes, if the caller has given any: their array, and their values among those of a cell.
+    padding: Vec<(usize, Range<usize>)>,
 }
 
 impl<'a> Fields<'a> {
@@ -223,19 +235,17 @@ impl<'a> Fields<'a> {
 
     pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
         let arrays = shape.arrays.len();
-        // Where all arrays are empty, each would pass for a whole field.
-        let has_cells = shape.arrays.iter().any(|(extents, _)| !extents.contains(&0));
-        let may_be_rows = has_cells || !all.len().is_multiple_of(arrays) || all.iter().all(|it| it.is_whole);
-        let parts = (arrays > 1 && may_be_rows).then(|| shape.split(all)).flatten();
+        let parts = shape.split(all, true).or_else(|| shape.split(all, false));
         let all = parts.as_deref().unwrap_or(all);
         let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
         if !all.len().is_multiple_of(arrays) {
             return Err(format!(
-                "it gave {} arrays, but a field has {arrays}, one for each box, or one of them all in which empty boxes have no ghosts",
+                "it gave {} arrays, but a field has {arrays}, one for each box, or one of them all",
                 all.len()
             ));
         }
         let (mut columns, mut widths, mut pairs) = (vec![Vec::new(); arrays], Vec::new(), 0);
+        let mut padding = Vec::new();
         for (nth, field) in all.iter().enumerate() {
             let complain = |why: String| format!("field {} (from 0) {why}", nth / arrays);
             let axes = field.axes.as_ref().ok_or_else(|| complain("does not lie within its slice".into()))?;
@@ -258,6 +268,9 @@ impl<'a> Fields<'a> {
             } else if (Some(&values), field.parts) != (widths.last(), all[nth - 1].parts) {
                 return Err("the arrays of a field differ in their components".into());
             }
+            if shape.arrays[nth % arrays].1 && axes.iter().all(|axis| axis.0 > 0) {
+                padding.push((nth % arrays, columns.len()..columns.len() + values));
+            }
             columns.extend((0..values).map(|value| {
                 let item = field.first.wrapping_offset(step.wrapping_mul((value / parts) as isize));
                 Column { first: item.wrapping_add(value % parts * ty.bytes()), strides }
@@ -272,7 +285,32 @@ impl<'a> Fields<'a> {
             shape,
             widths,
             columns,
+            padding,
         })
+    }
+
+    /// An empty box lies nowhere, so its ghosts stand for no cells. Complains if a combine would drop a term that one holds.
+    pub fn check_padding(&self) -> Result<(), String> {
+        let HaloSpec { op: Some(op), ty, .. } = self.spec else { return Ok(()) };
+        let neutral = fills(op, ty, identity(op, ty));
+        let sign = u64::from(op == Op::Sum && ty.is_float()) << (8 * ty.bytes() - 1);
+        for (array, values) in self.padding.iter().cloned() {
+            let extents = [0, 1, 2].map(|axis| self.shape.arrays[array].0.get(axis).copied().unwrap_or(1));
+            for (value, at) in values.flat_map(|value| product(extents).map(move |at| (value, at))) {
+                let item = self.columns[array][value].at(at.map(|it| it as u32));
+                // SAFETY: an array with items has the extents of the shape.
+                let bits = unsafe {
+                    match ty.bytes() {
+                        4 => item.cast::<u32>().read_unaligned().into(),
+                        _ => item.cast::<u64>().read_unaligned(),
+                    }
+                };
+                if bits & !sign != neutral[value % 2] {
+                    return Err("a ghost of an empty box holds a term, but stands for no cell; give that box an array with no items".into());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// What the call computes.

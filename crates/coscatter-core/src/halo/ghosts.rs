@@ -4,7 +4,7 @@
 
 use super::Halo;
 use super::fields::Shape;
-use super::points::{Point, reserve};
+use super::points::{Point, product, reserve};
 use super::schedule::{Builder, Schedule};
 use crate::node::Refusal;
 use coscatter_base::{Cuboid, Layout, Order, mix};
@@ -65,9 +65,7 @@ impl Halo {
                 )
                 .into());
             }
-            // An empty box lies nowhere, so there are no cells that its ghosts could stand for.
-            let array = if its.volume() == 0 { (vec![0; shape.len()], true) } else { (extents, false) };
-            arrays.extend((*owner == rank).then_some(array));
+            arrays.extend((*owner == rank).then_some((extents, its.volume() == 0)));
         }
         let shape = Shape { arrays, order: layout.order(), components };
         let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank)?;
@@ -165,9 +163,4 @@ fn receive(schedule: &mut Builder, cells: &[Point]) -> Result<(), NoMemory> {
     slots.chunk_by(|a, b| a.0 == b.0).for_each(|same| groups[same[0].1] = same);
     let mut groups = cells.iter().zip(groups).filter(|it| !it.1.is_empty());
     groups.try_for_each(|(&cell, same)| schedule.receive(once(cell), same.iter().map(|it| it.1)))
-}
-
-/// Each index of an array of these extents. The last varies fastest.
-fn product([a, b, c]: [usize; 3]) -> impl Iterator<Item = [usize; 3]> {
-    (0..a * b * c).map(move |nth| [nth / c / b, nth / c % b, nth % c])
 }

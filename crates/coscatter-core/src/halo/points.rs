@@ -88,3 +88,8 @@ pub(super) fn cut(lines: &[Line], places: Range<usize>) -> impl Iterator<Item = 
         },
     )
 }
+
+/// Each index of an array of these extents. The last varies fastest.
+pub(super) fn product([a, b, c]: [usize; 3]) -> impl Iterator<Item = [usize; 3]> {
+    (0..a * b * c).map(move |nth| [nth / c / b, nth / c % b, nth % c])
+}

@@ -102,6 +102,6 @@ pub fn identity(op: Op, ty: Type) -> u64 {
 }
 
 /// The bits of untouched values at even and at odd places. An untouched payload is the one that loses every tie.
-pub(super) fn fills(op: Op, ty: Type, fill: u64) -> [u64; 2] {
+pub fn fills(op: Op, ty: Type, fill: u64) -> [u64; 2] {
     [fill, if op.takes_pairs() { u64::MAX >> (65 - 8 * ty.bytes()) } else { fill }]
 }

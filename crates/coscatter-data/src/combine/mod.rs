@@ -27,7 +27,7 @@ pub use accumulator::{Accumulator, NEW_SLOT_BYTES, slot_bytes};
 pub(crate) use block::REMEMBERED_ROUNDS;
 pub use block::{Block, BlockError, LocalCopy, Lookup, OpenRound, Recycler};
 pub(crate) use bucket_sort::{BucketSort, Write};
-pub use element::{Element, identity};
+pub use element::{Element, fills, identity};
 pub use located::Located;
 pub(crate) use packed::PackedSums;
 pub use piece::Piece;

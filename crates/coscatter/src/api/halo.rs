@@ -271,6 +271,7 @@ impl Halo {
     ) -> Result<(Fields<'a>, Call, Merge, Layout), Refusal> {
         let Shared { requests, job: (job_config, host), halo, .. } = &*self.shared;
         let fields = self.check(op, fields)?;
+        fields.check_padding()?;
         let scratch = halo.scratch(&fields)?;
         let call = crate::with_default_floats(|| halo.call((job_config, *host), &fields, self.tag))?;
         let Call::Patterned { spec, pattern, input } = &call else { unreachable!("a halo has a pattern") };

@@ -142,6 +142,26 @@ fn an_empty_box_has_no_ghosts_and_a_flat_field_of_such_boxes_no_items() {
 }
 
 #[test]
+fn an_empty_box_may_be_padded_while_its_ghosts_hold_no_term() {
+    job(&[1, 1], |world| {
+        let halo = world.halo(&Layout::blocks(1, 2), [1], [true]).unwrap();
+        let mut field = [vec![1.0, 2.0, 4.0], vec![0.0, -0.0]][world.rank()].clone();
+        halo.combine(Sum, [&mut field]).unwrap();
+        halo.fill([&mut field]).unwrap();
+        assert_eq!(field, [&[7.0; 3][..], &[0.0; 2]][world.rank()]);
+        field[1] = 1.0;
+        let error = halo.combine(Sum, [&mut field]).unwrap_err();
+        assert!(error.fault().is_some() && error.to_string().contains("an empty box"), "{error}");
+
+        let boxes = [[[0..0, 0..1], [0..1, 0..1]], [[1..1, 0..1], [1..1, 0..1]]];
+        let grid = Layout::from_boxes([1, 1], boxes, Order::C, false).unwrap();
+        let mut flat = [vec![0, 0, 1, 2, 4], vec![0; 4]][world.rank()].clone();
+        world.halo(&grid, [1, 0], [true; 2]).unwrap().combine(Sum, [&mut flat]).unwrap();
+        assert_eq!(flat[3], [7, 0][world.rank()]);
+    });
+}
+
+#[test]
 #[should_panic(expected = "Mismatch")]
 fn known_issue_as_many_flat_fields_as_empty_boxes_count_as_whole_fields() {
     let results = job(&[1, 1], |world| {
