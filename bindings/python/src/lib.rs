@@ -23,7 +23,7 @@ mod read_only;
 mod results;
 mod round;
 mod single_value;
-#[cfg(target_pointer_width = "64")]
+#[cfg(not(target_arch = "arm"))]
 mod thread_exit;
 mod waiting;
 mod world;

@@ -6,7 +6,7 @@
 use std::ffi::{c_int, c_void};
 use std::time::Duration;
 
-/// `_UA_FORCE_UNWIND` of the Itanium ABI, which all 64-bit targets follow.
+/// `_UA_FORCE_UNWIND` of the Itanium ABI, which all targets but 32-bit ARM follow.
 const FORCE_UNWIND: c_int = 8;
 
 // Should a compiler name its routine otherwise, nothing is wrapped, and the module still loads.
