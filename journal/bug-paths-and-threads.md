@@ -16,4 +16,5 @@ Starting a thread maps its stack's size once more, for a moment. Not measured. A
 ## Open: a handler's exception beside a bad argument
 
 Python code runs while a bad argument's error is worded, and while it is told from a handler's. An exception that a handler raises there is dropped, and the round fails as *bad input*, as it would have.
-No fix was tried: those of [the handlers](bug-calls-out-of-step.md) have broken three times. `test_known_issue_no_signal_is_lost_while_a_bad_argument_is_refused` shows it.
+It is now raised, and no round is made, if it comes while the call's error is judged or worded. The two tests `test_no_signal_is_lost_while_...` show that.
+It is still dropped while a single conversion's complaint is made, which quotes the argument: `test_known_issue_no_signal_is_lost_while_a_bad_argument_is_quoted`.

@@ -169,8 +169,36 @@ def test_lists_are_converted_without_a_generator_which_would_hide_a_handlers_exc
     assert own and [it for it in own if it.co_flags & inspect.CO_GENERATOR] == []
 
 
-@pytest.mark.xfail(strict=True, raises=coscatter.RoundFailed, reason="the argument's own error is raised in its place")
-def test_known_issue_no_signal_is_lost_while_a_bad_argument_is_refused(alarm, monkeypatch):
-    monkeypatch.setattr("coscatter._errors._has_handler", lambda *_: alarm())
+def test_no_signal_is_lost_while_a_bad_argument_is_judged(alarm, monkeypatch):
+    def interrupted(*_):
+        monkeypatch.undo()
+        alarm()
+
+    monkeypatch.setattr("coscatter._errors._has_handler", interrupted)
     with coscatter.join(durability="bare") as world, pytest.raises(OSError, match="time is up"):
         world.scatter(coscatter.Layout.blocks(1, 1), "no such operation", [0], [1.0])
+
+
+def test_no_signal_is_lost_while_an_arguments_exception_is_worded(alarm):
+    class Unfit(Exception):
+        def __array__(self, *_, **__):
+            raise self
+
+        def __str__(self):
+            del Unfit.__str__
+            alarm()
+
+    with coscatter.join(durability="bare") as world, pytest.raises(OSError, match="time is up"):
+        world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], Unfit())
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.xfail(strict=True, raises=coscatter.RoundFailed, reason="the argument's own error is raised in its place")
+def test_known_issue_no_signal_is_lost_while_a_bad_argument_is_quoted(alarm):
+    class Unfit:
+        def __repr__(self):
+            del Unfit.__repr__
+            alarm()
+
+    with coscatter.join(durability="bare") as world, pytest.raises(OSError, match="time is up"):
+        world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1.0], tag=Unfit())

@@ -1,6 +1,6 @@
 //! Writes that the caller adds as it goes.
 
-use crate::errors::{add_cause, converted, describe, raise, usage};
+use crate::errors::{add_cause, converted, describe, raise, reason, usage};
 use crate::layout::Layout;
 use crate::on_demand::{Writes, item_named};
 use crate::output::Output;
@@ -98,7 +98,7 @@ impl Accumulation {
         let (py, mut open) = (cells.py(), self.open()?);
         let open = open.as_mut().ok_or_else(|| usage("this accumulation is finished"))?;
         converted(py, || open.add(cells, values))?.unwrap_or_else(|complaint| {
-            let why = complaint.value(py).to_string();
+            let why = reason(py, &complaint)?;
             waiting::blocking(py, || Err(open.refuse(&why)))
                 .inspect_err(|error| add_cause(py, error, complaint))
         })

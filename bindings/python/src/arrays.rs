@@ -1,5 +1,6 @@
 //! NumPy arrays on their way in: lent as they are if possible, and never misread.
 
+use crate::convert;
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
 use coscatter::{Guarded, Item, Type, with_element};
@@ -7,6 +8,7 @@ use numpy::npyffi::_PyArray_GET_ITEM_DATA;
 use numpy::prelude::*;
 use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTuple};
 use std::ptr::NonNull;
 
 /// An aligned array in C order, of one of the library's types.
@@ -56,6 +58,25 @@ impl<'py> Array<'py> {
             return Err(usage(format!("cells has dtype {found}, but indices are integers")));
         }
         Ok(indices)
+    }
+
+    /// Like `new`, for those of a scatter. An empty list has no type, so it takes that of `out`, or one that `op` allows.
+    pub fn of_values(
+        given: &Bound<'py, PyAny>,
+        op: &Bound<'_, PyAny>,
+        out: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Array<'py>> {
+        let values = Array::new(given, "values")?;
+        if values.shape != [0] || !(given.is_instance_of::<PyList>() || given.is_instance_of::<PyTuple>()) {
+            return Ok(values);
+        }
+        let item = match out.and_then(|out| item_of(&out.cast::<PyUntypedArray>().ok()?.dtype())) {
+            Some(item) => item,
+            None if convert::op(&op.str()?.to_cow()?)?.is_bitwise() => Item::Plain(Type::I64),
+            None => return Ok(values),
+        };
+        let py = given.py();
+        Array::new(&py.import("numpy")?.call_method1("empty", (0, dtype_of(py, item)))?, "values")
     }
 
     /// Its plain numbers.

@@ -29,7 +29,8 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         Error::Stopped(_) => ("Stopped", None, &[]),
         _ => ("Error", None, &[]),
     };
-    let exception = py.import("coscatter._errors")?.call_method1(class, (error.to_string(),))?;
+    let exception =
+        py.import("coscatter._errors")?.call_method1(class, (format!("{error}{}", advice(error)),))?;
     exception.setattr("round", round.map_or(0, |round| round.0))?;
     exception.setattr("ranks", PyTuple::new(py, ranks.iter().map(|rank| rank.0))?)?;
     if let Some(fault) = error.fault() {
@@ -37,6 +38,18 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         exception.setattr("is_restart", fault.is_restart())?;
     }
     Ok(exception)
+}
+
+/// Only the rank that gave an empty list knows that it did, but all must hear the likeliest cause.
+fn advice(error: &Error) -> &'static str {
+    match error.fault() {
+        Some(Fault::Mismatch { field: coscatter::Field::Type, its, others, .. })
+            if its == "F64" || others == "F64" =>
+        {
+            ". NumPy makes an empty list float64, so a rank without values needs np.empty(0, dtype)"
+        }
+        _ => "",
+    }
 }
 
 fn fault_name(fault: &Fault) -> &'static str {
@@ -61,15 +74,20 @@ fn fault_name(fault: &Fault) -> &'static str {
 pub(crate) fn converted<T>(py: Python<'_>, convert: impl FnOnce() -> PyResult<T>) -> PyResult<PyResult<T>> {
     static HANDLERS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let handlers = HANDLERS.import(py, "coscatter._errors", "_handlers")?.call0()?;
-    match convert() {
-        Err(error) if is_interrupt(py, &error, Some(&handlers)) => Err(error),
-        converted => Ok(converted),
+    let error = match convert() {
+        Ok(it) => return Ok(Ok(it)),
+        Err(error) => error,
+    };
+    match is_interrupt(py, &error, Some(&handlers)) {
+        Ok(true) => Err(error),
+        Err(meanwhile) if is_interrupt(py, &meanwhile, Some(&handlers)).unwrap_or(false) => Err(meanwhile),
+        _ => Ok(Err(error)),
     }
 }
 
 /// Whether an exception may be reworded. One that could be a signal handler's is left for [`converted`] to judge.
 pub(crate) fn is_complaint(py: Python<'_>, error: &PyErr) -> bool {
-    !is_interrupt(py, error, None)
+    !is_interrupt(py, error, None).unwrap_or(false)
 }
 
 /// What a conversion gives, or none if it complains.
@@ -77,12 +95,12 @@ pub(crate) fn unless_unfit<T>(py: Python<'_>, converted: PyResult<T>) -> PyResul
     converted.map(Some).or_else(|error| if is_complaint(py, &error) { Ok(None) } else { Err(error) })
 }
 
-fn is_interrupt(py: Python<'_>, error: &PyErr, handlers: Option<&Bound<'_, PyAny>>) -> bool {
-    let is_from_handler = || {
-        let errors = py.import("coscatter._errors")?;
-        errors.call_method1("_has_handler", (error.traceback(py), handlers))?.is_truthy()
-    };
-    !error.is_instance_of::<pyo3::exceptions::PyException>(py) || is_from_handler().unwrap_or(false)
+/// It runs Python code, in which a handler may raise another exception.
+fn is_interrupt(py: Python<'_>, error: &PyErr, handlers: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
+    if !error.is_instance_of::<pyo3::exceptions::PyException>(py) {
+        return Ok(true);
+    }
+    py.import("coscatter._errors")?.call_method1("_has_handler", (error.traceback(py), handlers))?.is_truthy()
 }
 
 /// Chains an argument's own exception to the failure of its round. A complaint of ours is all in that one's text.
@@ -99,4 +117,9 @@ pub(crate) fn describe<'py>(
 ) -> PyResult<String> {
     let text = converted(py, show)?;
     Ok(text.map_or("an exception that cannot be shown".into(), |text| text.to_string_lossy().into_owned()))
+}
+
+/// The same for a complaint about arguments.
+pub(crate) fn reason(py: Python<'_>, complaint: &PyErr) -> PyResult<String> {
+    describe(py, || complaint.value(py).str())
 }

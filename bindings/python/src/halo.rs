@@ -1,7 +1,7 @@
 //! Ghost cells and shared nodes.
 
 use crate::arrays::{Array, item_of, with_index};
-use crate::errors::{add_cause, converted, describe, is_complaint, raise, unless_unfit, usage};
+use crate::errors::{add_cause, converted, describe, is_complaint, raise, reason, unless_unfit, usage};
 use crate::locking::lock;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 /// The ghost cells of a grid, from `World.halo`, or the nodes that ranks share, from `World.shared`.
 ///
 /// A field is a writeable array with any strides. It has the shape of this rank's box with its ghosts, or a row for each id,
-/// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none, or for an empty box, an array with no items.
+/// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none an array with no items.
 /// Each call is one round, for any number of fields of one dtype, and stores nothing.
 /// It changes the fields only if it raises nothing, so a call that failed can be made again.
 #[pyclass(frozen, module = "coscatter")]
@@ -91,7 +91,7 @@ impl Halo {
         match self.arguments(op, fields, keywords)? {
             Ok((halo, op, mut all)) => self.call(py, || halo.exchange(op, &mut all.0).map(drop)),
             Err(complaint) => {
-                let why = complaint.value(py).to_string();
+                let why = reason(py, &complaint)?;
                 let halo =
                     keywords.deadline_if_sound().map_or(self.halo.clone(), |it| self.halo.deadline(it));
                 self.call(py, || Err(halo.refuse(&why))).inspect_err(|it| add_cause(py, it, complaint))
@@ -132,7 +132,7 @@ impl Halo {
         let open = match self.arguments(op, fields, keywords)? {
             Ok((halo, op, mut all)) => self.call(py, || halo.begin_exchange(stay, Ok((op, &mut all.0)))),
             Err(complaint) => {
-                let why = complaint.value(py).to_string();
+                let why = reason(py, &complaint)?;
                 self.call(py, || self.halo.begin_exchange(stay, Err(why)))
             }
         };

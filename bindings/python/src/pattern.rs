@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, flat_view, with_index};
 use crate::cells;
-use crate::errors::{add_cause, converted, raise, usage};
+use crate::errors::{add_cause, converted, raise, reason, usage};
 use crate::layout::Layout;
 use crate::output::Output;
 use crate::pending::Pending;
@@ -62,7 +62,7 @@ impl Pattern {
     ) -> PyResult<T> {
         match converted(py, call)? {
             Err(complaint) => {
-                let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
+                let (why, deadline) = (reason(py, &complaint)?, keywords.deadline_if_sound());
                 waiting::blocking(py, || Err(self.prepared.refuse_within(&why, deadline)))
                     .inspect_err(|error| add_cause(py, error, complaint))
             }
@@ -131,7 +131,7 @@ impl Pattern {
     ) -> PyResult<Scattered> {
         let keywords = Keywords { out, stored, tag, fill, deadline, ..Keywords::default() };
         self.unless_refused(op.py(), keywords, || {
-            let values = Array::new(values, "values")?;
+            let values = Array::of_values(values, op, keywords.out)?;
             values.check_rows(self.rows, self.prepared.layout())?;
             with_element!(values.ty, scatter(self, op, &values, &keywords))
         })
@@ -154,15 +154,17 @@ impl Pattern {
         let deadline = keywords.deadline_if_sound().or(self.deadline);
         let stay = waiting::for_room(py, deadline, |patience| self.prepared.await_dropped(patience))?;
         let begun = converted(py, || {
-            let values = Array::new(values, "values")?.guarded()?;
+            let values = Array::of_values(values, op, keywords.out)?.guarded()?;
             values.check_rows(self.rows, self.prepared.layout())?;
             with_element!(values.ty, begin((self, stay), op, &values, &keywords))
         })?;
         let refuse = |complaint: PyErr| {
-            let open = self.prepared.begin_refusal(stay, &complaint.value(py).to_string(), None)?;
-            Ok(Pending::new((open, Output::NONE), Item::Plain(Type::U32), deadline))
+            let open = self.prepared.begin_refusal(stay, &reason(py, &complaint)?, None);
+            PyResult::Ok(
+                open.map(|open| Pending::new((open, Output::NONE), Item::Plain(Type::U32), deadline)),
+            )
         };
-        begun.unwrap_or_else(refuse).map_err(raise)
+        begun.or_else(refuse)?.map_err(raise)
     }
 
     /// Collective: `World.gather`, with this pattern's layout, cells and first index.

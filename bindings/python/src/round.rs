@@ -85,7 +85,8 @@ impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T 
 impl Call<'_, '_> {
     pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stay: Stay) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
-        let (cells, values) = (cells::table(self.cells, layout)?, Array::new(self.values, "values")?);
+        let (cells, values) =
+            (cells::table(self.cells, layout)?, Array::of_values(self.values, self.op, self.keywords.out)?);
         let (cells, values) =
             if stay != Stay::Brief { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;

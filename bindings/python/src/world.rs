@@ -4,7 +4,7 @@ use crate::accumulation::Accumulation;
 use crate::allreduce::allreduce;
 use crate::checkpoint::{self, Checkpoint};
 use crate::convert;
-use crate::errors::{add_cause, converted, raise, usage};
+use crate::errors::{add_cause, converted, raise, reason, usage};
 use crate::gather;
 use crate::grid;
 use crate::halo::Halo;
@@ -65,7 +65,7 @@ impl World {
             Ok(begun) => begun,
             Err(complaint) if stays_open => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);
-                let open = world.begin_refusal(stay, &complaint.value(py).to_string(), None);
+                let open = world.begin_refusal(stay, &reason(py, &complaint)?, None);
                 open.map(|open| Pending::new((open, Output::NONE), Item::Plain(u32::TYPE), deadline))
             }
             Err(complaint) => self.refuse_for(py, call.keywords, complaint)?,
@@ -89,7 +89,7 @@ impl World {
         complaint: PyErr,
     ) -> PyResult<T> {
         let world = self.joined()?;
-        let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
+        let (why, deadline) = (reason(py, &complaint)?, keywords.deadline_if_sound());
         waiting::blocking(py, move || Err(world.refuse_within(&why, deadline)))
             .inspect_err(|error| add_cause(py, error, complaint))
     }

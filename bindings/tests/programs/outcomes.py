@@ -253,6 +253,14 @@ def flat_fields_of_empty_boxes_count_as_whole_fields(world):
         assert world.rank == 1 or np.array_equal(fields, [[1, 3, 1] * 2] * count)
 
 
+def an_empty_list_takes_the_type_that_its_call_shows_or_is_named_as_the_cause(world):
+    layout, ones = Layout.blocks(2, 2), [1] * world.rank
+    assert world.scatter(layout, "or", ones, ones).local == world.rank
+    assert world.pattern(layout, ones).scatter("sum", ones, out=np.empty(1, int)).local == world.rank
+    with pytest.raises(RoundFailed, match="empty list"):
+        world.scatter(layout, "sum", ones, ones)
+
+
 def ranks_that_divide_their_values_differently_are_a_mismatch(world):
     nodes, table = world.shared([7]), np.arange(6.0).reshape(2, 3)
     for call, arguments in [
