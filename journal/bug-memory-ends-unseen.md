@@ -24,4 +24,4 @@ Sweeps by hand covered 17 calls, with one to four ranks and up to eight times th
 ## Still open
 
 A library cannot choose a Rust program's allocator, and Rust's small allocations cannot fail. With the system's, memory that ends in the middle of a turn still aborts the rank. `coscatter::Allocator` avoids that.
-Lists with an item for each rank or box, which a caller's thread makes for a layout, cannot fail either.
+Lists with an item for each rank or box, which a caller's thread makes for a layout, cannot fail either: `test_known_issue_a_layout_without_memory_raises`.

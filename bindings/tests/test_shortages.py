@@ -31,7 +31,23 @@ def test_a_patterns_round_that_lacked_memory_commits_once_there_is_room(values):
 REFUSED = PROGRAMS / "refused.py"
 
 
+@pytest.fixture
+def refusing(tmp_path):
+    run("cc", "-shared", "-fPIC", PROGRAMS / "refusing.c", "-o", tmp_path / "refusing.so")
+    return f"LD_PRELOAD={tmp_path}/refusing.so"
+
+
 @pytest.mark.parametrize("call", re.findall(r"^def (\w+)\(world\):", REFUSED.read_text(), re.MULTILINE))
-def test_a_call_gives_the_answer_or_the_cause_wherever_memory_ends_without_a_limit(call, tmp_path):
-    run("cc", "-shared", "-fPIC", PROGRAMS / "refusing.c", "-o", refusing := tmp_path / "refusing.so")
-    assert launch(2, "env", f"LD_PRELOAD={refusing}", sys.executable, REFUSED, call).count("passed") == 2
+def test_a_call_gives_the_answer_or_the_cause_wherever_memory_ends_without_a_limit(call, refusing):
+    assert launch(2, "env", refusing, sys.executable, REFUSED, call).count("passed") == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a layout's tables cannot fail")
+def test_known_issue_a_layout_without_memory_raises(refusing):
+    program = """if True:
+        import contextlib, coscatter, ctypes, resource
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        ctypes.CDLL(None).refuse_after(ctypes.c_long(0))
+        with contextlib.suppress(MemoryError):
+            coscatter.Layout.even_grid([1 << 16], [1 << 13])"""
+    run("env", refusing, sys.executable, "-c", program)

@@ -41,10 +41,13 @@ struct Typed<T: Value> {
 impl<T: Value> Open for Typed<T> {
     fn add(&mut self, cells: Argument, values: Argument) -> PyResult<PyResult<()>> {
         let writes = Writes::new(("accumulate", &self.layout, self.item), cells, values)?;
-        Ok(waiting::blocking(cells.py(), || writes.add_to(&mut self.writes)))
+        Ok(waiting::blocking(cells.py(), || {
+            writes.add_to(&mut self.writes).inspect_err(|_| self.out = Output::NONE)
+        }))
     }
 
     fn refuse(&mut self, why: &str) -> coscatter::Error {
+        self.out = Output::NONE;
         self.writes.refuse(why)
     }
 

@@ -6,7 +6,12 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyString, PyTuple};
 
 pub(crate) fn raise(error: Error) -> PyErr {
-    Python::attach(|py| exception(py, &error).map_or_else(|trouble| trouble, PyErr::from_value))
+    Python::attach(|py| {
+        if error.fault().is_some() {
+            crate::cancelled::release(py);
+        }
+        exception(py, &error).map_or_else(|trouble| trouble, PyErr::from_value)
+    })
 }
 
 pub(crate) fn usage(mistake: impl Into<String>) -> PyErr {

@@ -5,6 +5,7 @@
 mod accumulation;
 mod allreduce;
 mod arrays;
+mod cancelled;
 mod cells;
 mod checkpoint;
 mod convert;

@@ -103,7 +103,7 @@ fn begin<T: Value>(
     let (op, deadline) = (convert::op(&op.str()?.to_cow()?)?, keywords.deadline()?.or(pattern.deadline));
     item.check(op).map_err(usage)?;
     let begun = item.flat_pattern(&pattern.prepared).begin_scatter(stay, op, values.lend::<T>()?, options);
-    Ok(begun.map(|open| Pending::new((open, out), item, deadline)))
+    Ok(begun.map(|open| Pending::new((open, out), item, deadline).watched(values.numbers().py())))
 }
 
 fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &Keywords) -> Ended<()> {

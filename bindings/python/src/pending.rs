@@ -1,5 +1,6 @@
 //! An open round.
 
+use crate::cancelled::{self, Holder};
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::locking::lock;
@@ -8,14 +9,14 @@ use crate::results::Scattered;
 use crate::waiting;
 use coscatter::{Element, Item};
 use pyo3::prelude::*;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// An open round, from `World.begin`. As a context manager, it is waited for at the end of the block.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Pending {
     /// `None` once the round has been waited for. Locked only without the GIL, so the two cannot deadlock.
-    open: Mutex<Option<Box<dyn Open>>>,
+    open: Arc<Mutex<Option<Box<dyn Open>>>>,
     /// Set before `open` is unlocked, so that every waiter finds it.
     outcome: Mutex<Option<Outcome>>,
     item: Item,
@@ -37,6 +38,16 @@ trait Open: Send {
     fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered>;
     /// The same, for a caller who gets an interruption in its place.
     fn give_up(self: Box<Self>, from_callback: bool);
+    fn release_if_failed(&mut self);
+}
+
+impl Holder for Mutex<Option<Box<dyn Open>>> {
+    fn release_if_failed(&self) {
+        // Whoever has the lock is waiting for the round, and ends it.
+        if let Ok(Some(open)) = self.try_lock().as_deref_mut() {
+            open.release_if_failed();
+        }
+    }
 }
 
 impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
@@ -53,6 +64,12 @@ impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
         let at_once = Some(Duration::ZERO);
         if from_callback { self.0.wait_after_callback(at_once) } else { drop(self.0.wait_unheard(at_once)) }
     }
+
+    fn release_if_failed(&mut self) {
+        if self.0.drop_input_if_failed() {
+            self.1 = Output::NONE;
+        }
+    }
 }
 
 impl Pending {
@@ -62,12 +79,18 @@ impl Pending {
         deadline: Option<Duration>,
     ) -> Pending {
         Pending {
-            open: Mutex::new(Some(Box::new(open))),
+            open: Arc::new(Mutex::new(Some(Box::new(open)))),
             outcome: Mutex::new(None),
             item,
             deadline,
             process: std::process::id(),
         }
+    }
+
+    /// Has it let go of its arrays once its rank is given a failure that ends it.
+    pub fn watched(self, py: Python<'_>) -> Pending {
+        cancelled::watch(py, Arc::downgrade(&self.open) as _);
+        self
     }
 
     /// A thread that waited at a fork has left the child's lock held for good.

@@ -123,7 +123,7 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let (cells, lent) = (cells.lend::<I>()?, values.lend::<T>()?);
     let _call = coscatter::OneCall::enter();
     let begun = world.begin_scatter(*stay, (&values.item.flat_layout(layout), op), cells, lent, options);
-    Ok(begun.map(|open| Pending::new((open, out), values.item, *deadline)))
+    Ok(begun.map(|open| Pending::new((open, out), values.item, *deadline).watched(call.op.py())))
 }
 
 /// That of located values is a value alone.

@@ -261,6 +261,26 @@ def an_empty_list_takes_the_type_that_its_call_shows_or_is_named_as_the_cause(wo
         world.scatter(layout, "sum", ones, ones)
 
 
+def rounds_that_a_failure_has_ended_leave_their_arrays_to_the_retry(world):
+    layout, fields = Layout.blocks(2, 2), [np.ones(1) for _ in range(3)]
+
+    def begin(field, tag=0):
+        return world.begin(layout, "sum", [0], field, out=field, tag=tag)
+
+    committed, failed, cancelled = map(begin, fields, [0, world.rank, 0])
+    with pytest.raises(RoundFailed):
+        failed.wait()
+    assert [it.flags.writeable for it in fields] == [False, True, True]
+    for pending in [committed, *map(begin, fields[1:])]:
+        pending.wait()
+    with pytest.raises(Cancelled), cancelled:
+        assert np.array_equal(fields, [[2 - 2 * world.rank]] * 3)
+    writes = world.accumulate(layout, "sum", out=fields[0])
+    with pytest.raises(RoundFailed):
+        writes.add([0.5], [1.0])
+    begin(fields[0]).wait()
+
+
 def ranks_that_divide_their_values_differently_are_a_mismatch(world):
     nodes, table = world.shared([7]), np.arange(6.0).reshape(2, 3)
     for call, arguments in [

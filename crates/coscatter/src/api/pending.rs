@@ -71,6 +71,16 @@ impl<T: Element> Pending<T> {
         });
     }
 
+    /// Drops the input if this rank has been given a failure that has ended the round, and says so. `wait` still gives the error.
+    #[doc(hidden)] // For Python, whose retry uses the same arrays.
+    pub fn drop_input_if_failed(&mut self) -> bool {
+        let has_failed = self.requests.is_ended_by_heard_failure(self.ticket);
+        if has_failed {
+            with_signals(|| drop(self.take_input()));
+        }
+        has_failed
+    }
+
     /// See [`RequestQueue::take_foreseen`].
     pub(crate) fn wait_foreseeing(self, foreseen: Foreseen) {
         if self.is_refused {

@@ -175,6 +175,17 @@ impl RequestQueue {
             .is_ok_and(|state| state.slots.get(&ticket).is_some_and(is_in_doubt))
     }
 
+    /// Whether a failure that has been heard has failed or cancelled this call. The node answers such a call by itself.
+    pub fn is_ended_by_heard_failure(&self, ticket: Ticket) -> bool {
+        let has_failed =
+            |slot: &Slot| matches!(slot.answer, Some(Answer::Failed(..) | Answer::Cancelled(..)));
+        let is_earlier = self.enter().is_ok_and(|state| ticket.0 <= state.given_before_failure);
+        is_earlier
+            && self
+                .wait_for(ticket, Duration::MAX)
+                .is_ok_and(|state| state.slots.get(&ticket).is_some_and(has_failed))
+    }
+
     /// Has the node drop a request that is no call.
     pub fn withdraw(&self, ticket: Ticket) {
         self.abandon(ticket);
