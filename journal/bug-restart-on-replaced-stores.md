@@ -7,17 +7,14 @@
 **Cause.** Rank 0 foresaw the loss, had the ranks look beside their stores, and then promised anyway. It saw only the newest round, and a handover was not checked at all.
 
 **Fix.** Every membership check and seal gathers which blocks the ranks have. If a kept block is on none, and some rank is not on its store of the last epoch, those ranks stop as *stores missing* before any promise (`control/orders.rs`).
-A running holder also answers for the blocks that it knows to be lost, and for rounds that commit during the check.
+A running holder also answers for rounds that commit during the check.
 
 The same rule covers a spare that joins after its lease has ended, and a rank that is started by hand beside one: whoever starts them, no epoch begins without a block's last holder.
 
 **Tests.** `a_start_on_the_old_stores_of_two_replaced_partners_stops_and_the_job_resumes_on_the_new_ones` and `a_running_log_hands_over_to_no_epoch_without_both_holders_of_a_block_until_they_are_declared_lost`.
 
-**Cost.** Giving up a block takes a declaration. So does a start of the whole job that replaces a store while an earlier loss is still among the kept rounds. A recovery sends about two bytes for each block up the tree.
+**Cost.** Giving up a block takes a declaration. A recovery sends about two bytes for each block up the tree.
 
 **Not done.** Idle spares do not offer their stores to a job that starts. The error says to start the ranks there.
 
-**The fix broke** a start after a kill in mid-recovery, once a block had been given up: stores that had only promised the last epoch counted as missing. The recheck found that, and `a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_up_before` shows its repair.
-A declared loss is not saved, so the second cost above stays, as `known_issue_a_whole_start_that_replaces_one_host_needs_a_declaration_while_an_earlier_loss_is_kept`.
-
-**That repair was undone,** because it [lost blocks](bug-stale-store-passes-for-current.md). Its test is now expected to fail.
+**The fix broke** starts after a block had been given up: a kill in a recovery, or one replaced host, needed a declaration. A first repair lost blocks, and was undone. [Saving the loss](bug-stale-store-passes-for-current.md) has ended both.

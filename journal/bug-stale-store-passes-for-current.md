@@ -2,13 +2,22 @@
 
 **Found by** a test of [a repair](bug-restart-on-replaced-stores.md) to the rule for missing stores.
 
-**How it showed.** Blocks that were whole on the real store were given up with no declaration: three times with the repair, and in none of six tries without.
+**How it showed.** A rank was started on a store that it had left, and that start was killed. Then the other holder of its blocks lost its files. The next start gave the blocks up unasked, though they were whole on the rank's newer store.
 
-**Cause,** by reading. The repair counted a store that had merely promised the last epoch. A killed start can make a stale store promise it.
+**Cause.** Logs of real processes showed that the killed start had saved its epoch on the stale store, and had fetched nothing. A store counted as current once it had the last epoch.
+The same mistake stood in three more places. A block that went missing while ranks caught up was given up with no check. An annexed store has the epoch too. And after a resize nothing recalled the stores that were left behind.
 
-**Fix.** It is undone, so a kill in a start again needs a declaration while a lost block is kept.
+**Fix.** `history/state/custody.rs`. Each store records the epochs in which it *answers for* its rank. One that takes another's place does so only once all ranks have caught up, or the other is declared lost.
+Until then no block is given up: a start stops as *stores missing*, and so does a rank that finds one gone while it catches up.
 
-**Still open.** The first guess was that undoing it would do. The same case then still lost blocks in two of three runs, on a very busy machine.
-That was not traced. Perhaps the killed start had already stored its epoch on the stale store, which then counts as current though it has not caught up.
+Each epoch also records the blocks that it has given up. That ends two needless declarations: after a kill in a start, and when one host is replaced while an earlier loss is kept. Such a job can now be resized, too.
 
-**Test.** None shows the loss yet.
+**Tests.** In `scenarios/recovery/halves.rs`: `a_store_that_a_rank_had_left_does_not_pass_for_its_current_one_after_a_kill_in_a_start`, `a_block_that_goes_missing_while_ranks_catch_up_is_not_given_up_without_the_replaced_store`, and the two that were expected to fail.
+`cargo xtask model custody` checks the rule both ways, for lost blocks and for needless stops, and finds each old mistake when it is planted.
+
+The other checks had been lax. The umpire now accepts *stores missing* only if every named rank has had another store, and some block was on no disk since the last complete recovery. The main model declares a loss only where a quorum is lost.
+
+**Cost.** The state has format 7, which 0.2.0 refuses. A replaced store saves once more. If the last copy of a block turns out to be damaged while a new store catches up, ranks that should hold it stop, a survivor too, and the job needs a declaration. It used to go on without the block.
+A state records at most 512 runs of lost blocks, and asks again for any beyond those. Stores of earlier releases answer for their ranks, as they did.
+
+**What failed.** The first repair counted a store that had promised the last epoch's number, and lost blocks more often. Undoing it was not enough. A number does not say which epoch was promised, so the record is of ids.

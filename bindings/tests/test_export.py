@@ -118,7 +118,7 @@ def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
     release = store.parent.name
     store, out = shutil.copytree(store.parent, tmp_path / "store"), tmp_path / "out.npy"
     boxes = ["--box=0:4,0:30", "--box=4:7,0:30", "--box=7:10,0:30"]
-    if not release.startswith("state-5"):
+    if not release.startswith(("state-5", "state-6")):
         # Their last commit is only in the logs, and an older one of its tag must not pass for it.
         assert "may have committed" in export([store], max(answers), out, succeeds=False)
         del answers[max(answers)]

@@ -7,8 +7,8 @@ use crate::finding::Finding::{
 use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
-use crate::resize;
 use crate::search::{Report, explore};
+use crate::{custody, resize};
 use std::fmt;
 
 /// How long a case takes.
@@ -32,6 +32,7 @@ enum Expect {
 enum Model {
     Commit(Bounds),
     Resize(resize::Bounds),
+    Custody(custody::Bounds),
 }
 
 /// One search.
@@ -54,6 +55,7 @@ impl Case {
         match &self.model {
             Model::Commit(bounds) => explore(bounds, goal, threads),
             Model::Resize(bounds) => resize::explore(bounds, goal),
+            Model::Custody(bounds) => custody::explore(bounds, goal),
         }
     }
 
@@ -73,6 +75,7 @@ impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.model {
             Model::Commit(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Custody(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
         }
     }
@@ -92,6 +95,7 @@ pub fn cases() -> Vec<Case> {
         snapshots(),
         flawed(),
         resized(),
+        custody(),
     ]
     .into_iter()
     .flatten()
@@ -359,4 +363,24 @@ fn resized() -> Vec<Case> {
         case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))
     });
     sound.into_iter().chain(flawed).collect()
+}
+
+/// No block is given up while a replaced store may have it, and no store is asked for without need.
+fn custody() -> Vec<Case> {
+    use custody::Flaw::{OnlyAtTheStart, SavedIsCurrent, UnsavedLoss};
+    let case = |size, starts, flaw, expect| Case {
+        claim: "custody",
+        size,
+        model: Model::Custody(custody::Bounds { starts, flaw }),
+        expect,
+    };
+    let sound = Expect::Exactly(&[], &[Path::GivenUp, Path::Moved]);
+    let flaws = [
+        (SavedIsCurrent, Finding::LostBlock),
+        (OnlyAtTheStart, Finding::LostBlock),
+        (UnsavedLoss, Finding::NeedlessStop),
+    ];
+    let flawed =
+        flaws.map(|(flaw, finding)| case(Size::Small, 2, Some(flaw), Expect::Counterexample(finding)));
+    [case(Size::Small, 2, None, sound), case(Size::Large, 3, None, sound)].into_iter().chain(flawed).collect()
 }

@@ -6,7 +6,7 @@ use crate::digits::Verdict;
 use crate::state::{Epoch, Stage, State};
 
 /// Something that never happens within the tolerance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Finding {
     /// A later epoch lacks a commit, and nobody is told.
     LostCommit,
@@ -28,6 +28,10 @@ pub enum Finding {
     OtherFault,
     /// An earlier epoch has failed a round, and a later one commits another call under its number.
     ReusedNumber,
+    /// A block is given up, though a store that is neither heard nor declared lost has it.
+    LostBlock,
+    /// Ranks stop for missing stores that the job does not need, or name the wrong ones.
+    NeedlessStop,
 }
 
 impl Finding {

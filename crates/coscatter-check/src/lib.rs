@@ -3,11 +3,13 @@
 //! Every decision about a commit state is taken by the production code, which `real` calls. The rest is
 //! abstracted: `coordinator` is the votes and the majority log, `recovery` and `handover` the two ways to begin
 //! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
-//! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of rival starts on any stores.
+//! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of rival starts on any stores, and
+//! `custody` one of the stores that must be heard before a block is given up.
 
 mod bounds;
 mod cases;
 mod coordinator;
+mod custody;
 mod digits;
 mod finding;
 mod handover;

@@ -34,6 +34,10 @@ pub enum Path {
     HalfSaved,
     /// An epoch commits without stores that were declared lost.
     Declared,
+    /// All ranks catch up in an epoch that has begun without a block.
+    GivenUp,
+    /// They do so with a block on neither of its first two stores.
+    Moved,
 }
 
 pub(crate) fn paths(before: &State, step: Step, after: &State, reached: &mut impl FnMut(Path)) {

@@ -259,20 +259,28 @@ pub(crate) fn handover(state: &State, bounds: &Bounds, has_entry: bool) -> Optio
     recovery_state.handover(next, named).map(|handover| (handover.to.number as u8, place(handover.from)))
 }
 
-/// What `adopt` gives if an operator declares lost whichever stores it asks for.
+/// Whether the voters with bad disks are most, or the half without the last. They could go on by themselves.
+fn has_lost_a_quorum(state: &State, bounds: &Bounds) -> bool {
+    let odd = &state.members[..(bounds.voters - 1) | 1];
+    odd.iter().filter(|it| it.counts_as_bad(bounds)).count() > odd.len() / 2
+}
+
+/// What `adopt` gives if an operator declares lost whichever stores it asks for, where that `is_needed`.
 fn declared(
     all: &RecoveryState,
+    is_needed: bool,
     adopt: impl Fn(&RecoveryState) -> Result<EpochConfig, Stop>,
 ) -> Result<EpochConfig, Stop> {
     match adopt(all) {
-        Err(Stop::StoresMissing { stores, .. }) => adopt(&all.clone().declaring(Some(stores))),
+        Err(Stop::StoresMissing { stores, .. }) if is_needed => adopt(&all.clone().declaring(Some(stores))),
         adopted => adopted,
     }
 }
 
 /// The epoch after the last epoch config, which has been drafted, or how the job stops.
 ///
-/// Only one start is under way at a time here, so every loss is declared, which allows more. `resize` has rival starts.
+/// Only one start is under way at a time here, so the loss of a quorum is declared. Any other stop for stores is a finding.
+/// `resize` has rival starts.
 pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<state::Epoch, Stage> {
     let durability = if bounds.bare { Durability::Bare } else { Durability::Stored };
     let job_config = JobConfig {
@@ -287,13 +295,14 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<stat
     let member_infos: Vec<MemberInfo> = (0..bounds.ranks).map(member_info).collect();
     let next = epoch(state, bounds, state.epoch_configs);
     let recovery_state = recovery_state(state, bounds, first);
-    let EpochConfig { epoch, commit_state, .. } = match declared(&recovery_state, |all| {
-        all.adopt(&job_config, &member_infos, next.clone(), bounds.has(Flaw::Trusting))
-    }) {
-        Ok(epoch_config) => epoch_config,
-        Err(Stop::Disputed { .. }) => return Err(Stage::Disputed),
-        Err(_) => return Err(Stage::Stopped),
-    };
+    let EpochConfig { epoch, commit_state, .. } =
+        match declared(&recovery_state, has_lost_a_quorum(state, bounds), |all| {
+            all.adopt(&job_config, &member_infos, next.clone(), bounds.has(Flaw::Trusting))
+        }) {
+            Ok(epoch_config) => epoch_config,
+            Err(Stop::Disputed { .. }) => return Err(Stage::Disputed),
+            Err(_) => return Err(Stage::Stopped),
+        };
     let (parent, chosen) =
         (epoch.ancestors.first().map(|it| it.id), recovery_state.last_epoch().map(|it| it.id));
     let term = |nth: usize| epoch.ancestors.get(nth).map(|it| u8::try_from(it.term).unwrap_or(EVERY_TERM));

@@ -12,10 +12,11 @@
 use crate::finding::Finding;
 use crate::path::Path;
 use crate::real;
-use crate::search::Report;
+use crate::search::{Report, breadth_first};
 use coscatter_base::{CommitState, Durability, EpochId, JobConfig, Outcome, Policy, Rank, Round, Stop};
-use coscatter_control::history::state::{self as history, EpochConfig, Memory, Quorum, RecoveryState, Tail};
-use std::collections::{BTreeMap, HashSet};
+use coscatter_control::history::state::{
+    self as history, Blocks, EpochConfig, Memory, Quorum, RecoveryState, Tail, Tenure,
+};
 use std::fmt;
 
 const MOST_STORES: usize = 5;
@@ -241,7 +242,11 @@ impl Job {
         let is_promised = named_by.is_some() && (ranks & !unpromised) >> store & 1 == 1;
         let successor = (is_promised && bounds.flaw != Some(Flaw::UnseenSuccessor))
             .then(|| (epoch_id(1), self.real_epoch(bounds, 1).quorum()));
-        RecoveryState::of(rank, memory, last_yes, !is_witness, &[]).expecting(successor.as_slice())
+        // There are no blocks here, so all ranks catch up at once.
+        let mut tenure = Tenure::default();
+        memory.epoch.iter().for_each(|it| _ = tenure.add(it.number, it.id));
+        let state = RecoveryState::of(rank, memory, last_yes, !is_witness, &[]);
+        state.expecting(successor.as_slice()).answering(&tenure, &Blocks::new())
     }
 
     /// How the library has a start go on from the stores that it holds, unless it must stop. Its epoch is the `next`.
@@ -450,27 +455,10 @@ impl Job {
     }
 }
 
-/// Visits every state, breadth first, or until `goal` is found.
+/// Visits every state, or until `goal` is found.
 pub(crate) fn explore(bounds: &Bounds, goal: Option<Finding>) -> Report {
-    let mut report = Report { states: 0, findings: BTreeMap::new(), reached: BTreeMap::new() };
-    // Each state with the place of the one before it, and the step between them.
-    let mut visits: Vec<(Job, Option<(usize, Step)>)> = vec![(Job::new(bounds), None)];
-    let mut seen = HashSet::new();
-    while let Some(&(job, trail)) =
-        visits.get(report.states).filter(|_| goal.is_none_or(|it| !report.findings.contains_key(&it)))
-    {
-        job.paths().for_each(|path| *report.reached.entry(path).or_default() += 1);
-        if let Some(finding) = job.finding() {
-            let backwards = std::iter::successors(trail, |(before, _)| visits[*before].1);
-            let tell =
-                || Vec::from_iter(backwards).iter().rev().map(|(_, step)| format!("{step:?}")).collect();
-            report.findings.entry(finding).or_insert_with(tell);
-        }
-        for step in job.steps(bounds) {
-            let next = job.after(bounds, step).filter(|next| seen.insert(*next));
-            visits.extend(next.map(|next| (next, Some((report.states, step)))));
-        }
-        report.states += 1;
-    }
-    report
+    let next = |job: &Job| {
+        job.steps(bounds).into_iter().filter_map(|step| Some((step, job.after(bounds, step)?))).collect()
+    };
+    breadth_first(Job::new(bounds), goal, |job| (job.finding(), job.paths().collect()), next)
 }

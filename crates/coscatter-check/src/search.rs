@@ -1,12 +1,13 @@
-//! Visits every state, depth first and on several threads, remembering 64 bits of each.
+//! Visits every state, remembering 64 bits of each. The main model is searched depth first, on several threads.
 
 use crate::bounds::Bounds;
 use crate::finding::{Finding, findings};
 use crate::path::{Path, paths};
 use crate::state::{Mixer, State};
 use crate::step::Step;
-use std::collections::{BTreeMap, HashSet};
-use std::hash::BuildHasherDefault;
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::fmt::Debug;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 const SHARDS: usize = 1024;
@@ -167,4 +168,38 @@ fn tell(bounds: &Bounds, steps: &[Step]) -> Vec<String> {
         line
     };
     steps.iter().map(line).collect()
+}
+
+/// Searches a small model breadth first, or until `goal` is found, so that each finding has a shortest run.
+pub(crate) fn breadth_first<S: Hash, T: Debug>(
+    first: S,
+    goal: Option<Finding>,
+    judge: impl Fn(&S) -> (Option<Finding>, Vec<Path>),
+    next: impl Fn(&S) -> Vec<(T, S)>,
+) -> Report {
+    let mut report = Report { states: 0, findings: BTreeMap::new(), reached: BTreeMap::new() };
+    // For each state: the place of the one before it, and the step between them.
+    let mut trails: Vec<Option<(usize, T)>> = vec![None];
+    let (mut queue, mut seen) = (VecDeque::from([first]), HashSet::new());
+    while let Some(state) =
+        queue.pop_front().filter(|_| goal.is_none_or(|it| !report.findings.contains_key(&it)))
+    {
+        let (finding, paths) = judge(&state);
+        paths.into_iter().for_each(|path| *report.reached.entry(path).or_default() += 1);
+        if let Some(finding) = finding {
+            let backwards =
+                std::iter::successors(trails[report.states].as_ref(), |(before, _)| trails[*before].as_ref());
+            let tell =
+                || Vec::from_iter(backwards).iter().rev().map(|(_, step)| format!("{step:?}")).collect();
+            report.findings.entry(finding).or_insert_with(tell);
+        }
+        for (step, after) in next(&state) {
+            if seen.insert(BuildHasherDefault::<DefaultHasher>::default().hash_one(&after)) {
+                trails.push(Some((report.states, step)));
+                queue.push_back(after);
+            }
+        }
+        report.states += 1;
+    }
+    report
 }

@@ -66,3 +66,8 @@ fn each_flaw_gives_a_counterexample() {
 fn of_two_rival_resizes_at_most_one_goes_on_unless_the_rule_has_a_flaw() {
     check("resized");
 }
+
+#[test]
+fn a_block_is_given_up_only_once_every_store_that_may_have_it_is_heard_or_declared_lost() {
+    check("custody");
+}

@@ -28,7 +28,7 @@
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
 use super::history::inventory::{Candidate, Inventory};
-use super::history::state::{Epoch, EpochConfig, Handover, RecoveryState, Timeline};
+use super::history::state::{Custody, Epoch, EpochConfig, Handover, RecoveryState, Timeline};
 use super::membership::fencing::{Claim, Held};
 use coscatter_base::{CommitState, EpochId, Incarnation, Rank, Roster, Round, Stop, Time};
 use coscatter_channel::{Mail, Topic};
@@ -47,8 +47,8 @@ pub(crate) enum Order {
     /// The job cannot go on from this epoch. Before it stops, newcomers look for its stores beside their own.
     Look(Option<Epoch>),
     /// The new epoch's number, and the epoch that it goes on from. With no handover, also the last commit of that.
-    /// And the job's timeline, which a new store saves with its promise.
-    Promise(u64, Option<Epoch>, Option<Handover>, Option<Round>, Timeline),
+    /// And the job's timeline, which a new store saves with its promise, and the new epoch's custody.
+    Promise(u64, Option<Epoch>, Option<Handover>, Option<Round>, Timeline, Box<Custody>),
     HandOver,
     Install(EpochConfig),
     Start,
@@ -109,6 +109,7 @@ impl News {
 /// An epoch that a rank has promised, and begins if the old log names it.
 pub(crate) struct PendingConfig {
     pub handover: Handover,
+    pub custody: Box<Custody>,
     pub roster: Arc<Roster>,
     /// The roster's claims, until their processes count as members.
     pub claims: Vec<Held>,
@@ -131,6 +132,7 @@ pub(crate) struct Attempt {
     pub awaits_spare: bool,
     pub recovery_state: Option<RecoveryState>,
     pub handover: Option<Handover>,
+    pub custody: Box<Custody>,
     /// The epoch that it goes on from, once that is known.
     pub last: Option<Epoch>,
     pub last_commit: Option<Round>,
@@ -159,6 +161,7 @@ impl Attempt {
             awaits_spare: false,
             recovery_state: None,
             handover: None,
+            custody: Box::default(),
             last: None,
             last_commit: None,
             expires_at: None,

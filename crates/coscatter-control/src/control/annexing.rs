@@ -6,8 +6,8 @@
 
 use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
-use crate::history::state::{Fence, Memory, RecoveryState};
-use crate::membership::members::SavedMembers;
+use crate::history::state::{Fence, Memory, RecoveryState, Tenure};
+use crate::membership::members::{BlockRuns, SavedMembers};
 use crate::recovery::{Attempt, Step};
 use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, mix};
 use coscatter_channel::Mail;
@@ -158,11 +158,9 @@ impl Control {
                 |&owner: &Rank| topology.holders(owner).all(|it| it != mail.me) && reported.insert(owner);
             let extra_replicas = Vec::from_iter(blocks.iter().map(|id| id.owner).filter(is_extra));
             let stand_in = Rank((topology.size() + place) as u32);
-            let state = RecoveryState::of(stand_in, memory.clone(), None, false, &[]).with_store(
-                &other_labels,
-                origin,
-                blocks.iter().map(|id| id.round).max(),
-            );
+            let state = RecoveryState::of(stand_in, memory.clone(), None, false, &[])
+                .answering(&Tenure::default(), &members.given_up.blocks().collect())
+                .with_store(&other_labels, origin, blocks.iter().map(|id| id.round).max());
             all.merge(
                 state.expecting(&members.successors).annexed(stand_in, id).holding(mail.me, &extra_replicas),
             );
@@ -178,12 +176,14 @@ impl Control {
         if self.annexing.held.is_empty() {
             return self.done(mail, mail.me, step, None);
         }
-        let epoch_config = self.attempt.as_ref().and_then(|it| it.epoch_config.as_ref());
+        let epoch_config =
+            self.attempt.as_ref().and_then(|it| Some((it.epoch_config.as_ref()?, &it.custody)));
         let states = self.annexing.held.iter_mut().map(|Held { folder, memory, members, .. }| {
             (memory.promised, members.origin.timeline) = (self.memory.promised, self.origin.timeline);
-            if let Some(epoch_config) = epoch_config {
+            if let Some((epoch_config, custody)) = epoch_config {
                 memory.install(epoch_config);
                 members.successors.clear();
+                members.given_up = BlockRuns::kept(&custody.given_up, &memory.heard);
                 (members.claims, members.origin.fence) = (Vec::new(), Fence::Holds);
             }
             (*folder, members.encode_with(memory).into())

@@ -5,6 +5,7 @@
 
 mod annexing;
 mod beside;
+mod losses;
 mod newcomers;
 mod orders;
 mod other_jobs;
@@ -14,7 +15,7 @@ mod spares;
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
 use crate::history::inventory::Neighbours;
-use crate::history::state::{Epoch, Memory, Origin, Quorum};
+use crate::history::state::{Custody, Epoch, Memory, Origin, Quorum, Tenure};
 use crate::liveness::watch::Heartbeat;
 use crate::membership::directory::{Directory, Vetting, Voice};
 use crate::membership::fencing::Claim;
@@ -79,6 +80,8 @@ enum Saver {
     Vote(EpochId, Round, Yes),
     /// A voter's yes to a gather. No block has tried the disks that the commit needs, and if most were dead it would wait in doubt.
     Probe(EpochId, Round, Yes),
+    /// A block that was given up, or the end of catching up. Without it a later start may only ask for more stores.
+    Custody,
     /// The last word of a process that then stops.
     Parting(Stop),
 }
@@ -100,6 +103,9 @@ pub struct Control {
     /// As in [`members::SavedMembers`].
     parting_yes: Option<(EpochId, Round)>,
     successors: Vec<(EpochId, Quorum)>,
+    tenure: Tenure,
+    /// That of the last epoch which this store has saved.
+    custody: Box<Custody>,
     declared: Vec<LostStores>,
     may_begin: bool,
     names_store: bool,
@@ -156,6 +162,7 @@ impl Control {
             .retain(|held| held.at(Time::ZERO).member_info.job_config.size == settings.job_config.size);
         directory.vetting = Vetting::of(&memory, &other_labels, &origin);
         directory.lineage = memory.epoch.iter().flat_map(Epoch::lineage).collect();
+        let given_up = members.iter().flat_map(|it| it.given_up.blocks()).collect();
         Control {
             settings: *settings,
             entropy,
@@ -168,6 +175,8 @@ impl Control {
             last_close: None,
             last_yes: None,
             parting_yes: members.as_ref().and_then(|it| it.parting_yes),
+            tenure: members.as_ref().map(|it| it.tenure.clone()).unwrap_or_default(),
+            custody: Box::new(Custody { given_up, ..Custody::default() }),
             successors: members.map(|it| it.successors).unwrap_or_default(),
             declared: Vec::new(),
             may_begin: false,
@@ -374,7 +383,7 @@ impl Control {
     pub fn saved(&mut self, mail: &mut Mail, result: Result<(), String>) {
         let saver = self.savers.pop_front();
         // The save for a vote is not tried again: its failure is the round's.
-        if !matches!(saver, Some(Saver::Vote(..) | Saver::Probe(..) | Saver::Given))
+        if !matches!(saver, Some(Saver::Vote(..) | Saver::Probe(..) | Saver::Given | Saver::Custody))
             && let (false, Err(error)) = (std::mem::replace(&mut self.cannot_save, result.is_err()), &result)
         {
             tracing::warn!("cannot save the log: {error}; free or mend the disk");
@@ -394,7 +403,7 @@ impl Control {
                 coordinator.into_iter().for_each(|coordinator| coordinator.saved(mail.now, result.is_ok()));
             }
             // The commit stands whether or not this disk takes it, and the next save has it too.
-            Some(Saver::Given) => {}
+            Some(Saver::Given | Saver::Custody) => {}
             Some(Saver::Parting(stop)) => self.out.push_back(Output::Stopped(stop)),
             Some(Saver::Recovery(ballot, _) | Saver::Annexed(ballot, _)) if ballot != self.ballot => {}
             Some(Saver::Annexed(_, step)) => self.saved_annexed(mail, step, result),

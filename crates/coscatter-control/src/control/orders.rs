@@ -3,9 +3,9 @@
 //! Invariant: every order to promise has passed [`Attempt::admit`], so a start that must stop has saved nothing.
 
 use super::{Control, newcomers};
-use crate::history::state::{Epoch, EpochConfig, Handover, RecoveryState};
+use crate::history::state::{Blocks, Epoch, EpochConfig, Handover, RecoveryState};
 use crate::recovery::{Attempt, Order, Step};
-use coscatter_base::{Bug, CommitState, Durability, EpochId, Stop, Time, mix, name_ranks};
+use coscatter_base::{Bug, CommitState, Durability, EpochId, Fault, Stop, Time, mix, name_ranks};
 
 impl Control {
     /// None if the roll must be called again.
@@ -46,7 +46,7 @@ impl Control {
             }
             Step::MembershipCheck if all.has_epoch_for_all() => Order::CallOff,
             Step::MembershipCheck => match all.handover(next.clone(), attempt.named()) {
-                Some(handover) => attempt.admit(&all, all.last_commit_state()?, Some(handover)),
+                Some(handover) => attempt.admit(&all, id, all.last_commit_state()?, Some(handover)),
                 None => all.stragglers(member_infos).map_or(Order::Seal, send_off),
             },
             Step::Seal if let Some(stragglers) = all.stragglers(member_infos) => send_off(stragglers),
@@ -58,9 +58,9 @@ impl Control {
                 attempt.unannexed = Some((Box::new(all), attempt.inventory.clone()));
                 Order::Annex(stores)
             }
-            Step::Annex if attempt.unannexed.is_some() => attempt.after_annexing(&all, adopt()),
+            Step::Annex if attempt.unannexed.is_some() => attempt.after_annexing(&all, id, adopt()),
             Step::Seal | Step::Find | Step::Annex => match adopt() {
-                Ok(epoch_config) => attempt.admit(&all, &epoch_config.commit_state, None),
+                Ok(epoch_config) => attempt.admit(&all, id, &epoch_config.commit_state, None),
                 Err(stop) => attempt.refuse(&all, stop),
             },
             Step::Look => *attempt.after_look.take()?,
@@ -73,38 +73,43 @@ impl Control {
 }
 
 impl Attempt {
-    /// The order to promise an epoch that goes on from `commit_state`, unless the job would pass over a store that it may need.
+    /// The order to promise the epoch `id`, which goes on from `commit_state`, unless the job would pass over a store that it may need.
     fn admit(
         &mut self,
         all: &RecoveryState,
+        id: EpochId,
         commit_state: &CommitState,
         handover: Option<Handover>,
     ) -> Order {
         if let Some(stop) = self.other_run(all) {
             return self.refuse(all, stop);
         }
-        let last_commit = handover.is_none().then(|| commit_state.last_commit());
-        let promise = Order::Promise(
-            all.next_number(),
-            all.last_epoch().cloned(),
-            handover,
-            last_commit,
-            all.timeline(),
-        );
-        let is_stored = self.roster.member_infos()[0].job_config.durability == Durability::Stored;
-        let Some((round, _)) = self.inventory.lacking(commit_state).filter(|_| is_stored) else {
-            return promise;
+        let member_infos = self.roster.member_infos();
+        let is_stored = member_infos[0].job_config.durability == Durability::Stored;
+        let lacking = if is_stored { self.inventory.lacking(commit_state) } else { Blocks::new() };
+        let custody = match all.custody(member_infos, id, lacking) {
+            Ok(custody) => Box::new(custody),
+            Err(stop) => return self.refuse(all, stop),
         };
-        match all.demand_holders(self.roster.member_infos(), round) {
-            Ok(()) => self.look_before(all, promise),
-            Err(stop) => self.refuse(all, stop),
-        }
+        let (is_whole, last_commit) =
+            (custody.given_up.is_empty(), handover.is_none().then(|| commit_state.last_commit()));
+        let last = all.last_epoch().cloned();
+        let promise = Order::Promise(all.next_number(), last, handover, last_commit, all.timeline(), custody);
+        if is_whole { promise } else { self.look_before(all, promise) }
     }
 
-    fn after_annexing(&mut self, all: &RecoveryState, adopted: Result<EpochConfig, Stop>) -> Order {
+    fn after_annexing(
+        &mut self,
+        all: &RecoveryState,
+        id: EpochId,
+        adopted: Result<EpochConfig, Stop>,
+    ) -> Order {
         let stop = match adopted.map(|it| (self.inventory.lacking(&it.commit_state), it)) {
-            Ok((None, epoch_config)) => return self.admit(all, &epoch_config.commit_state, None),
-            Ok((Some((round, owners)), _)) => Stop::BlocksMissing { round, owners },
+            Ok((lacking, _)) if let Some(first @ (round, _)) = all.first_needed(&lacking) => {
+                let owners = lacking.range(first..).take_while(|it| it.0 == round).map(|it| it.1);
+                Stop::BlocksMissing { round, owners: owners.take(Fault::MAX_LISTED).collect() }
+            }
+            Ok((_, epoch_config)) => return self.admit(all, id, &epoch_config.commit_state, None),
             Err(stop @ Stop::NothingToResume) => return self.refuse(all, stop),
             Err(stop) => self.with_folders(stop),
         };
@@ -154,7 +159,7 @@ impl Attempt {
                 Order::Dismiss(vec![rank], Stop::Superseded { rank })
             }
             Stop::StoresMissing { stores, .. } if all.is_running() => {
-                self.look_before(all, Order::Dismiss(stores.ranks.clone(), stop))
+                self.look_before(all, Order::Dismiss(all.newest_among(&stores.ranks), stop))
             }
             _ => self.look_before(all, Order::Abort(stop)),
         }

@@ -136,17 +136,20 @@ impl Control {
             {
                 self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
             }
-            Order::Promise(number, last, handover, last_commit, timeline) => {
+            Order::Promise(number, last, handover, last_commit, timeline, custody) => {
+                self.tenure.promise(&self.memory, last.as_ref(), (number, &custody), mail.me);
                 self.origin.timeline = Some(timeline);
                 if let Some(handover) = &handover {
                     let (roster, claims) = (attempt.roster.clone(), std::mem::take(&mut attempt.claims));
+                    let custody = custody.clone();
                     self.pending_configs
-                        .insert(0, PendingConfig { handover: handover.clone(), roster, claims });
+                        .insert(0, PendingConfig { handover: handover.clone(), custody, roster, claims });
                     self.pending_configs.truncate(MAX_PENDING_CONFIGS);
                     self.successors.insert(0, (handover.to.id, handover.to.quorum()));
                     self.successors.truncate(MAX_SUCCESSORS);
                 }
                 (attempt.last, attempt.handover, attempt.last_commit) = (last, handover, last_commit);
+                attempt.custody = custody;
                 self.memory.promised = self.memory.promised.max(number);
                 self.save(mail, Saver::Recovery(self.ballot, Step::Promise));
             }
@@ -159,7 +162,7 @@ impl Control {
             }
             Order::Install(epoch_config) => {
                 self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &epoch_config.epoch);
-                attempt.epoch_config = Some(epoch_config.clone());
+                (attempt.epoch_config, self.custody) = (Some(epoch_config.clone()), attempt.custody.clone());
                 self.install(mail, &epoch_config, Saver::Recovery(self.ballot, Step::Install));
             }
             Order::Start => {
@@ -211,13 +214,8 @@ impl Control {
         self.out.push_back(Output::Sealed);
     }
 
-    /// Gives this rank's recovery state. These `blocks` are on its disk. Any other that `is_settled` is known to be lost.
-    pub fn report_state(
-        &mut self,
-        mail: &mut Mail,
-        blocks: &[BlockId],
-        is_settled: impl Fn(BlockId) -> bool,
-    ) {
+    /// Gives this rank's recovery state. These `blocks` are on its disk.
+    pub fn report_state(&mut self, mail: &mut Mail, blocks: &[BlockId]) {
         let is_asked = |attempt: &&Attempt| matches!(attempt.step, Step::MembershipCheck | Step::Seal);
         let Some(attempt) = self.attempt.as_ref().filter(is_asked) else { return };
         let (me, topology) = (mail.me, attempt.roster.topology());
@@ -254,6 +252,7 @@ impl Control {
             .beginning(self.may_begin)
             .declaring(self.declared.clone())
             .expecting(&self.successors)
+            .answering(&self.tenure, &self.custody.given_up)
             .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
                 self.coordinator.as_ref().map(|coordinator| &coordinator.epoch_config.epoch),
@@ -277,11 +276,11 @@ impl Control {
             );
         let (step, number) = (attempt.step, self.coordinator.as_ref().map(|it| it.epoch_config.epoch.number));
         self.hear_news(mail, News::of_handover(number.zip(self.handed_over.clone())));
-        self.take_inventory(mail, blocks, is_settled);
+        self.take_inventory(mail, blocks);
         self.done(mail, me, step, Some(recovery_state));
     }
 
-    fn take_inventory(&mut self, mail: &Mail, blocks: &[BlockId], is_settled: impl Fn(BlockId) -> bool) {
+    fn take_inventory(&mut self, mail: &Mail, blocks: &[BlockId]) {
         let has_strays = !self.beside.is_empty() && !self.strays(mail, &self.beside).is_empty();
         let is_stored = self.settings.job_config.durability == Durability::Stored;
         let Some(Attempt { inventory, .. }) = self.attempt.as_mut().filter(|_| is_stored) else { return };
@@ -292,7 +291,6 @@ impl Control {
         let (topology, heard) = (coordinator.roster.topology(), &coordinator.commit_state);
         let is_held = |&owner: &Rank| topology.holders(owner).any(|it| it == self.settings.rank);
         for owner in topology.ranks().chain(heard.owners().skip(topology.size())).filter(is_held) {
-            heard.blocks_of(owner).filter(|&id| is_settled(id)).for_each(|id| inventory.add_block(id));
             inventory.add_blocks_after(BlockId { round: heard.decided(), epoch: coordinator.epoch(), owner });
         }
     }
@@ -353,9 +351,11 @@ impl Control {
                 pending_config.handover.epoch_config(&last)?,
                 pending_config.roster.clone(),
                 std::mem::take(&mut pending_config.claims),
+                std::mem::take(&mut pending_config.custody),
             ))
         };
-        let Some((epoch_config, roster, claims)) = self.pending_configs.iter_mut().find_map(named) else {
+        let Some((epoch_config, roster, claims, custody)) = self.pending_configs.iter_mut().find_map(named)
+        else {
             return;
         };
         self.pending_configs
@@ -381,6 +381,7 @@ impl Control {
             self.directory.reopen();
         }
         self.seal();
+        self.custody = custody;
         self.install(mail, &epoch_config, Saver::EpochConfig);
         self.start(mail, roster, epoch_config);
     }

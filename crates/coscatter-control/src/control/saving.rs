@@ -1,7 +1,7 @@
 //! What a rank writes when it saves its state.
 
 use super::Control;
-use crate::membership::members::SavedMembers;
+use crate::membership::members::{BlockRuns, SavedMembers};
 use bytes::Bytes;
 use coscatter_base::Time;
 
@@ -14,6 +14,8 @@ impl Control {
             origin: self.origin,
             parting_yes: self.parting_yes,
             successors: self.successors.clone(),
+            tenure: self.tenure.clone(),
+            given_up: BlockRuns::kept(&self.custody.given_up, &self.memory.heard),
         };
         members.encode_with(&self.memory).into()
     }

@@ -1,8 +1,8 @@
 //! What lies on the disks of a job that recovers: stores that are no rank's own, and blocks. It is gathered up the tree.
 
 use super::epoch_config::MAX_ANCESTORS;
-use super::state::{Epoch, Fence, RecoveryState};
-use coscatter_base::{BlockId, CommitState, EpochId, Fault, Rank, Round, mix};
+use super::state::{Blocks, Epoch, Fence, RecoveryState};
+use coscatter_base::{BlockId, CommitState, EpochId, Rank, Round, mix};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +62,7 @@ pub(crate) struct Inventory {
     /// The most that any rank has seen.
     pub neighbours: Neighbours,
     candidates: BTreeMap<u64, Candidate>,
-    /// By round: the owners whose blocks have been verified somewhere, or that a running rank knows to be lost.
+    /// By round: the owners whose blocks have been verified somewhere.
     blocks: BTreeMap<(Rounds, EpochId), BTreeSet<Rank>>,
 }
 
@@ -125,18 +125,18 @@ impl Inventory {
         self.candidates.values().copied().filter(|it| is_unclear && is_other(it)).collect()
     }
 
-    /// The first round that `commit_state` keeps and that lacks blocks on all disks, with some of their owners.
-    pub fn lacking(&self, commit_state: &CommitState) -> Option<(Round, Vec<Rank>)> {
-        commit_state.stored_rounds().find_map(|(BlockId { round, epoch, .. }, ranks)| {
+    /// The blocks that `commit_state` keeps, and that are on no disk.
+    pub fn lacking(&self, commit_state: &CommitState) -> Blocks {
+        let by_round = commit_state.stored_rounds().flat_map(|(BlockId { round, epoch, .. }, ranks)| {
             let covers = |rounds: Rounds| match rounds {
                 Rounds::Only(only) => only == round,
                 Rounds::After(last) => last < round,
             };
             let found = self.blocks.iter().filter(|((rounds, its), _)| *its == epoch && covers(*rounds));
             let found = Vec::from_iter(found.map(|(_, owners)| owners));
-            let missing = (0..ranks).map(Rank).filter(|owner| !found.iter().any(|it| it.contains(owner)));
-            let owners = Vec::from_iter(missing.take(Fault::MAX_LISTED));
-            (!owners.is_empty()).then_some((round, owners))
-        })
+            let owners = (0..ranks).map(Rank).filter(move |owner| !found.iter().any(|it| it.contains(owner)));
+            owners.map(move |owner| (round, owner))
+        });
+        by_round.collect()
     }
 }

@@ -5,9 +5,9 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::fencing::{Claim, Held};
-use crate::history::state::{Fence, Memory, Origin, Quorum};
+use crate::history::state::{Blocks, Epoch, Fence, Memory, Origin, Quorum, Tenure};
 use coscatter_base::codec::{append, decode, decode_prefix, encode};
-use coscatter_base::{EpochId, Location, Malformed, Rank, Round, Time, Uptime};
+use coscatter_base::{CommitState, EpochId, Location, Malformed, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
 
 /// How many ranks remember each member. A voter writes their claims with each entry of its log.
@@ -24,9 +24,35 @@ pub(crate) struct SavedMembers {
     pub origin: Origin,
     /// The last yes of a process that has left this epoch for good, in a `close` that was in doubt.
     pub parting_yes: Option<(EpochId, Round)>,
-    /// The epochs that it has promised for a handover, and their voters. They follow the rest, if there are any.
-    #[serde(skip)]
+    /// The epochs that it has promised for a handover, and their voters.
     pub successors: Vec<(EpochId, Quorum)>,
+    pub tenure: Tenure,
+    /// The kept blocks that its last epoch does without.
+    pub given_up: BlockRuns,
+}
+
+/// Blocks as they are saved: by round, and by runs of owners.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct BlockRuns(Vec<(Round, u32, u8)>);
+
+impl BlockRuns {
+    /// Each takes up to 10 bytes. Forgetting one can only cost a declaration.
+    const MOST: usize = 512;
+
+    /// Those of `blocks` that `commit_state` has not let expire.
+    pub fn kept(blocks: &Blocks, commit_state: &CommitState) -> BlockRuns {
+        let is_kept = |it: &&(Round, Rank)| commit_state.stored_rounds().any(|(id, _)| id.round == it.0);
+        let blocks = Vec::from_iter(blocks.iter().filter(is_kept));
+        let runs =
+            blocks.chunk_by(|a, b| a.0 == b.0 && b.1.0 - a.1.0 == 1).flat_map(|it| it.chunks(u8::MAX.into()));
+        BlockRuns(runs.map(|run| (run[0].0, run[0].1.0, run.len() as u8)).take(BlockRuns::MOST).collect())
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = (Round, Rank)> {
+        self.0.iter().flat_map(|&(round, first, count)| {
+            (first..first.saturating_add(count.into())).map(move |owner| (round, Rank(owner)))
+        })
+    }
 }
 
 impl SavedMembers {
@@ -34,9 +60,6 @@ impl SavedMembers {
     pub fn encode_with(&self, memory: &Memory) -> Vec<u8> {
         let mut state = encode(memory);
         append(self, &mut state);
-        if !self.successors.is_empty() {
-            append(&self.successors, &mut state);
-        }
         state
     }
 
@@ -65,11 +88,13 @@ impl SavedMembers {
 /// The saved state for one of an earlier release. It names no members: their processes speak another version.
 pub fn upgraded_state(
     memory: &Memory,
-    (location, fence): (Option<Location>, Fence),
+    (location, origin): (Option<Location>, Origin),
     parting_yes: Option<(EpochId, Round)>,
 ) -> Vec<u8> {
-    let origin = Origin { fence, ..Origin::default() };
-    SavedMembers { location, origin, parting_yes, ..SavedMembers::default() }.encode_with(memory)
+    // Those releases gave up blocks unrecorded, and such a job must resume.
+    let mut tenure = Tenure::default();
+    memory.epoch.iter().for_each(|it| _ = tenure.add(it.number, it.id));
+    SavedMembers { location, origin, parting_yes, tenure, ..SavedMembers::default() }.encode_with(memory)
 }
 
 /// Whether this state has nothing but a promise, as a start leaves it that was refused before its first epoch.
@@ -82,20 +107,20 @@ pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location
 }
 
-/// Whether a job with commits may count on the store that has this state, if only as a voter's.
+/// Whether a job may count on the `store` that has this state, if only as a voter's. So many of its stores are `here`.
 ///
 /// A new job's first promise is of epoch 1. A store with a later one, and no epoch yet, is being added to a job.
-pub fn may_be_needed(saved: &[u8]) -> bool {
-    decode_state(saved).is_ok_and(|(it, _)| it.has_any_commit() || (it.epoch.is_none() && it.promised > 1))
+pub fn may_be_needed(saved: &[u8], store: u64, here: usize) -> bool {
+    let votes_for_others = |it: &Epoch| it.size as usize > here && it.quorum().stores.contains(&store);
+    decode_state(saved).is_ok_and(|(it, _)| {
+        it.has_any_commit() || it.epoch.as_ref().map_or(it.promised > 1, votes_for_others)
+    })
 }
 
 /// A saved state, or a block's label, which has no members.
 pub(crate) fn decode_state(bytes: &[u8]) -> Result<(Memory, SavedMembers), Malformed> {
     let (memory, rest) = decode_prefix(bytes)?;
-    let (members, rest) =
-        if rest.is_empty() { (SavedMembers::default(), rest) } else { decode_prefix(rest)? };
-    let successors = if rest.is_empty() { Vec::new() } else { decode(rest)? };
-    Ok((memory, SavedMembers { successors, ..members }))
+    Ok((memory, if rest.is_empty() { SavedMembers::default() } else { decode(rest)? }))
 }
 
 /// The ranks whose members `rank` saves.

@@ -194,6 +194,16 @@ impl Results {
         self.repair.lost()
     }
 
+    /// The same, with those of the checkpoint.
+    pub fn all_lost(&self) -> impl Iterator<Item = BlockId> {
+        self.repair.lost().iter().chain(self.checkpoints.lost()).copied()
+    }
+
+    /// The epoch whose ranks it asks for blocks.
+    pub fn epoch(&self) -> Option<coscatter_base::EpochId> {
+        self.holders.as_ref().map(|it| it.epoch)
+    }
+
     /// Whether any rank has such a block, once all have caught up.
     pub fn has_loss(&self) -> Option<bool> {
         self.durability_check.has_loss(self.holders.as_ref()?)
@@ -225,7 +235,7 @@ impl Results {
     }
 
     fn lost(&self) -> usize {
-        self.repair.lost().len() + self.checkpoints.lost()
+        self.repair.lost().len() + self.checkpoints.lost().len()
     }
 
     fn has_lost_any(&self) -> bool {

@@ -8,7 +8,7 @@ use crate::disk::Image;
 use crate::judge::forks::{check_kept, last_commit};
 use bytes::Bytes;
 use coscatter_base::codec::decode_prefix;
-use coscatter_base::{LostStores, Rank, Roster, Round, Spec, Stop};
+use coscatter_base::{BlockId, LostStores, Rank, Roster, Round, Spec, Stop};
 use coscatter_control::history::state::{CommitId, Epoch, Memory};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use std::sync::Arc;
 pub struct Standing {
     /// What its saved state and the labels of its blocks say.
     memories: Vec<Memory>,
+    blocks: Vec<BlockId>,
     roster: Option<Arc<Roster>>,
     leader: Option<Rank>,
     /// How many processes had been started.
@@ -47,6 +48,7 @@ impl Job {
         let Some(node) = &process.node else { return process.last_standing.clone() };
         Standing {
             memories: memories(&process.disk.image),
+            blocks: process.disk.image.sealed.keys().copied().collect(),
             roster: process.roster.clone(),
             leader: node.status().leader,
             started: self.processes.len(),
@@ -80,10 +82,25 @@ impl Job {
         match stop {
             Stop::Forked { ranks, .. } => self.have_forked(pid, ranks, &all()),
             Stop::MayHaveClosed { round } => self.may_have_closed(pid, *round, &all()),
-            Stop::StoresMissing { blocks_of: None, .. } => self.judge.losses.include_a_quorum(),
-            &Stop::StoresMissing { blocks_of: Some(round), .. } => self.judge.losses.may_have_lost_in(round),
+            Stop::StoresMissing { stores, blocks_of } => {
+                let losses = &self.judge.losses;
+                stores.ranks.iter().all(|&rank| losses.has_replaced(rank))
+                    && blocks_of.map_or(losses.include_a_quorum(), |round| self.lack_a_block(round, &all()))
+            }
             _ => false,
         }
+    }
+
+    /// Whether a block of `round` may have been lost since the last complete recovery, and each rank has lacked it in one of `all`.
+    fn lack_a_block(&self, round: Round, all: &[(Pid, Standing)]) -> bool {
+        let is_lacking = |owner| {
+            let without = all
+                .iter()
+                .filter(|(_, it)| !it.blocks.iter().any(|id| (id.round, id.owner) == (round, owner)));
+            BTreeSet::from_iter(without.map(|(pid, _)| self.net.ends[*pid].rank)).len()
+                == self.scenario.size()
+        };
+        self.judge.losses.have_spoiled_a_block_of(round) || self.judge.losses.doomed_owners().any(is_lacking)
     }
 
     /// Whether each of `ranks` holds a commit that the history of some other process lacks. `all` have lived beside `pid`.

@@ -86,11 +86,19 @@ impl Losses {
         doomed || self.dooms(block.owner) || (spoiled > 0 && (spoiled > 1 || self.ever || alone))
     }
 
-    /// The same for any block of `round`.
-    pub fn may_have_lost_in(&self, round: Round) -> bool {
-        self.topologies.iter().flat_map(Topology::ranks).any(|owner| self.dooms(owner))
-            || self.doomed.values().any(|&before| round < before)
-            || self.spoiled.keys().any(|&id| id.round == round && self.may_have_lost(id))
+    /// The owners whose blocks may have been lost with disks since the last complete recovery.
+    pub fn doomed_owners(&self) -> impl Iterator<Item = Rank> {
+        self.topologies.iter().flat_map(Topology::ranks).filter(|&owner| self.dooms(owner))
+    }
+
+    /// Whether failing disks may have cost a block of `round` its last copy.
+    pub fn have_spoiled_a_block_of(&self, round: Round) -> bool {
+        self.spoiled.keys().any(|&id| id.round == round && self.may_have_lost(id))
+    }
+
+    /// Whether a rank has been on another store than its own since the last complete recovery.
+    pub fn has_replaced(&self, rank: Rank) -> bool {
+        self.lost.contains(&rank) || self.copied.contains(&rank)
     }
 
     /// Whether a block may lack one of its two copies, even after a recovery.

@@ -60,7 +60,7 @@ pub(super) fn is_foreign(file: File) -> bool {
 pub(super) fn has_no_marks(file: File) -> bool {
     let mut bytes = Vec::new();
     let is_early = |slot| {
-        Slot::length(slot).is_some() && STATE_FORMAT.split(slot).0.is_some_and(|it| it != Release::Format5)
+        Slot::length(slot).is_some() && STATE_FORMAT.split(slot).0.is_some_and(|it| it < Release::Format5)
     };
     file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).is_ok() && bytes.chunks(SLOT_BYTES).any(is_early)
 }

@@ -10,8 +10,8 @@ use super::upgrade::Release;
 use coscatter_base::codec::checksum;
 
 /// The slots of the saved state, and the core's encoding of what they hold.
-pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 6 };
-/// A block's file, and the core's encoding of its records. The label holds a copy of the saved state.
+pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 7 };
+/// A block's file, and the core's encoding of its records. The label holds a copy of the saved memory.
 pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 6 };
 /// The job's name, and whether it has closed.
 pub(super) const JOB_FORMAT: Format = Format { magic: *b"COSCjob ", version: 1 };

@@ -105,10 +105,11 @@ pub(super) fn peek(directory: &File) -> Option<(u64, Bytes)> {
     newest_slot(&bytes).map(|(_, slot)| (slot.id, Bytes::copy_from_slice(&slot.state)))
 }
 
-/// Whether a job with commits may count on the state of the store at `path`. One that can't be read may be needed.
-pub(super) fn may_be_needed(path: &std::path::Path) -> bool {
+/// Whether a job may count on the state of the store at `path`, which is one of so many `here`. One that can't be read may be needed.
+pub(super) fn may_be_needed(path: &std::path::Path, here: usize) -> bool {
     File::open(path).and_then(|directory| newest(&directory)).map_or(true, |file| {
-        newest_slot(&file.bytes).is_some_and(|(_, slot)| coscatter_control::may_be_needed(&slot.state))
+        newest_slot(&file.bytes)
+            .is_some_and(|(_, slot)| coscatter_control::may_be_needed(&slot.state, slot.id, here))
     })
 }
 

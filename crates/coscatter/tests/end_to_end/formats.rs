@@ -6,8 +6,9 @@ use crate::harness::reference::{Value, assert_same, bits, combine};
 use crate::harness::threads::{configs, each, job_with};
 use crate::harness::wait_until;
 use coscatter::{Config, Layout, Max, Min, Op, Or, Order, Round, Sum, World, restore_stores};
-use coscatter_base::Subarray;
 use coscatter_base::codec::{checksum, decode, encode};
+use coscatter_base::{Location, Subarray};
+use coscatter_control::history::state::Origin;
 use coscatter_core::Label;
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,8 +20,13 @@ use tempfile::{TempDir, tempdir};
 const SHAPE: &[usize] = &[1, 1];
 const CELLS: u64 = 200;
 /// The fixtures of earlier releases. `upgrades.rs` has more on them.
-pub const RELEASED: [&str; 4] =
-    ["0.1.0", "state-2-block-2-job-1", "state-4-block-4-job-1", "state-5-block-5-job-1"];
+pub const RELEASED: [&str; 5] = [
+    "0.1.0",
+    "state-2-block-2-job-1",
+    "state-4-block-4-job-1",
+    "state-5-block-5-job-1",
+    "state-6-block-6-job-1",
+];
 /// A format between two releases.
 const UNRELEASED: &str = "state-3-block-3-job-1";
 
@@ -34,19 +40,30 @@ fn on(root: &Path) -> impl Fn(&mut Config) {
     move |config| (config.store, config.keep, config.job) = (Some(root.to_owned()), 4, "fixture".into())
 }
 
-/// Has each state of format 5 under `root` say that it was saved in the folder where it is, as that of a job in its place does.
+/// Has each state of format 5 or 6 under `root` say that it was saved in the folder where it is, as that of a job in its place does.
 pub fn put_in_place(root: &Path) {
     /// The boot, the process, the folder's device, inode and birth, and its path.
     type Writer = (Option<u128>, (Option<u64>, u32, i32), (u64, u64, Option<u64>), Vec<u8>);
     type Tail = (Vec<u8>, u32, Vec<(u64, u64)>);
     for path in entries(root).map(|store| store.join("state")).filter(|it| it.is_file()) {
         let (mut bytes, inode) = (fs::read(&path).unwrap(), path.parent().unwrap().metadata().unwrap().ino());
-        for slot in bytes.chunks_mut(64 << 10).filter(|it| it.starts_with(b"COSCstat\x05")) {
+        for slot in
+            bytes.chunks_mut(64 << 10).filter(|it| it.starts_with(b"COSCstat") && matches!(it[8], 5 | 6))
+        {
             let end = 40 + u32::from_le_bytes(slot[20..24].try_into().unwrap()) as usize;
             if slot.get(20..end).is_none_or(|body| slot[16..20] != checksum(body).to_le_bytes()) {
                 continue;
             }
             let tail_at = |at: usize| {
+                if slot[8] == 6 {
+                    let (saved, origin, yes): (Option<Location>, Origin, Option<(u64, u64)>) =
+                        decode(&slot[at..end]).ok()?;
+                    let saved = saved.filter(|it| it.boot.is_some())?;
+                    return Some((
+                        at,
+                        encode(&(Some(Location { boot: None, inode, born: None, ..saved }), origin, yes)),
+                    ));
+                }
                 let (writer, fence, copied): Tail = decode(&slot[at..end]).ok()?;
                 let (_, process, _, path): Writer = decode(&writer).ok()?;
                 Some((

@@ -83,7 +83,8 @@ fn resize(root: &Path, release: &str, shape: &[usize]) {
         shape,
         |config| (on_root(config), config.resize = true).0,
         |world| {
-            for Commit { round, tag, .. } in world.kept().into_iter().filter(|it| it.tag == 4).take(1) {
+            let has_no_boxes = |it: &Commit| it.tag == 4 && RELEASED[..4].contains(&release);
+            for Commit { round, tag, .. } in world.kept().into_iter().filter(has_no_boxes).take(1) {
                 let error = world.open::<u32>(round, &layout_on(world.size(), tag)).unwrap_err();
                 assert!(error.to_string().contains("open it with its old layout first"), "{error}");
                 let unwrapped = layout(tag).periodic([false]);
@@ -137,7 +138,7 @@ fn failures_and_closes_keep_their_outcomes() {
 
 #[test]
 fn a_sum_opens_as_complex_if_it_was_so_or_its_release_could_not_tell() {
-    let expected = [[false, false], [false, false], [true, true], [false, true]];
+    let expected = [[false, false], [false, false], [true, true], [false, true], [false, true]];
     for (release, expected) in RELEASED.into_iter().zip(expected) {
         job_with(SHAPE, on(stores(release).path()), |world| {
             let open = |round, cells| {
@@ -152,7 +153,7 @@ fn a_sum_opens_as_complex_if_it_was_so_or_its_release_could_not_tell() {
 
 #[test]
 fn a_result_of_the_first_release_counts_as_the_language_that_opens_it_did() {
-    for (release, expected) in RELEASED.into_iter().zip([1, 0, 0, 0]) {
+    for (release, expected) in RELEASED.into_iter().zip([1, 0, 0, 0, 0]) {
         job_with(SHAPE, on(stores(release).path()), |world| {
             let round = world.kept().into_iter().find(|commit| commit.tag == 3).unwrap().round;
             let open = || world.open::<i64>(round, &layout(3)).unwrap();
@@ -252,7 +253,7 @@ fn run_child(command: &mut Command, root: &Path, release: &str) -> Output {
 #[test]
 fn a_kill_at_any_sync_of_the_first_start_loses_nothing() {
     each(
-        RELEASED.into_iter().zip(["rank-1", "rank-0", "rank-2", "rank-0"]).collect(),
+        RELEASED.into_iter().zip(["rank-1", "rank-0", "rank-2", "rank-0", "rank-1"]).collect(),
         |(release, victim)| {
             for syncs in 0.. {
                 let (root, mut command) = (stores(release), Command::new(env::current_exe().unwrap()));

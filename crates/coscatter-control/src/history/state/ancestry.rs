@@ -6,7 +6,7 @@
 //! Invariant: no rank takes part in an epoch that lacks a commit which its disk or its process has given to a caller.
 //! It is an *outsider*, and stops before any rank has saved anything.
 
-use super::{CommitId, Epoch, Memory, Origin, Quorum, RecoveryState};
+use super::{Blocks, CommitId, Epoch, Memory, Origin, Quorum, RecoveryState, Tenure};
 use coscatter_base::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub(super) struct Branch {
     pub has_live_witness: bool,
     /// The epochs that its stores have promised for a handover, and their voters.
     pub successors: Vec<(EpochId, Quorum)>,
+    pub given_up: Blocks,
 }
 
 impl Branch {
@@ -29,6 +30,7 @@ impl Branch {
             witness,
             has_live_witness: witness.is_some(),
             successors: Vec::new(),
+            given_up: Blocks::new(),
         })
     }
 
@@ -45,6 +47,7 @@ pub(super) struct Account {
     /// The last commit that it has given, and those that the labels of other epochs in its store show.
     pub given: Vec<CommitId>,
     pub origin: Origin,
+    pub tenure: Tenure,
     /// The history, the number and the id of the last epoch that it has stored.
     pub epoch: Option<(EpochId, u64, EpochId)>,
     /// The last round that it has heard of or has in its log, and whether its log ends with a close.

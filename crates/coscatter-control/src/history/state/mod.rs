@@ -3,6 +3,7 @@
 //! The rule is a pure function, so that the model check runs this very code. `ancestry` chooses whose log it is.
 
 mod ancestry;
+mod custody;
 mod disputes;
 mod origin;
 mod quorums;
@@ -16,6 +17,7 @@ use coscatter_base::{
     CommitState, Durability, EpochId, Fault, JobConfig, LostStores, MemberInfo, Outcome, Rank, Record, Round,
     Stop,
 };
+pub use custody::{Blocks, Custody, Tenure};
 pub use origin::{Fence, Origin, Timeline};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -324,6 +326,7 @@ impl RecoveryState {
                 known.witness = known.witness.into_iter().chain(branch.witness).min();
                 known.has_live_witness |= branch.has_live_witness;
                 unite(&mut known.successors, branch.successors);
+                known.given_up.extend(branch.given_up);
                 known.memory.absorb(branch.memory);
             }
             None => self.branches.push(branch),

@@ -10,9 +10,8 @@
 //! Invariant: unless a declaration is false, of two starts that hold no store in common at most one goes on.
 //! journal/two-halves.md has the rules that fail.
 
-use super::ancestry::Account;
 use super::{Epoch, Fence, Memory, Permission, Quorum, RecoveryState};
-use coscatter_base::{EpochId, LostStores, MemberInfo, Rank, Round, Stop};
+use coscatter_base::{EpochId, LostStores, MemberInfo, Rank, Stop};
 use std::collections::BTreeSet;
 
 impl Epoch {
@@ -50,14 +49,10 @@ impl RecoveryState {
         self
     }
 
-    /// The voters of the epoch to which this log has handed over, if it has.
-    fn successor(&self, memory: &Memory) -> Option<&Quorum> {
+    /// The epoch to which this log has handed over, if it has, and its voters.
+    pub(super) fn successor(&self, memory: &Memory) -> Option<&(EpochId, Quorum)> {
         let named = memory.tail.commit_state.successor().or(memory.heard.successor())?;
-        self.branches
-            .iter()
-            .flat_map(|it| &it.successors)
-            .find(|(id, _)| *id == named)
-            .map(|(_, quorum)| quorum)
+        self.branches.iter().flat_map(|it| &it.successors).find(|(id, _)| *id == named)
     }
 
     /// The quorums that it takes to go on from `old`, each with those of its stores that these `holders` have.
@@ -73,7 +68,7 @@ impl RecoveryState {
         let (lost, mut voters) = (self.lost_voters(old, memory, holders), originals(0));
         voters.retain(|&it| old.has_voter(it) && !lost.contains(&it));
         let all = old.joint.iter().map(promised).chain([among(old.quorum(), voters)]);
-        all.chain(self.successor(memory).map(promised)).collect()
+        all.chain(self.successor(memory).map(|(_, it)| promised(it))).collect()
     }
 
     /// Fails unless a resize has most stores of each of those quorums. No declaration helps it.
@@ -100,45 +95,14 @@ impl RecoveryState {
             if quorum.is_met_by(&found) {
                 return Ok(quorum);
             }
-            match self.missing_stores(holders) {
+            match self.missing_stores(holders, old.size as usize) {
                 None => Err(no_majority((quorum, found))),
-                Some(stores) => {
-                    self.demand_declared(stores, None).map(|()| Quorum { stores: found, ..quorum })
-                }
+                Some(stores) if self.is_declared(&stores) => Ok(Quorum { stores: found, ..quorum }),
+                Some(stores) => Err(Stop::StoresMissing { stores, blocks_of: None }),
             }
         };
         let quorums = self.quorums(old, memory, holders).into_iter().map(demand);
         quorums.filter(|it| !it.as_ref().is_ok_and(|it| it.stores.is_empty())).collect()
-    }
-
-    /// No store of these ranks has some block of `round`. Fails if one that they lack may have it.
-    pub fn demand_holders(&self, member_infos: &[MemberInfo], round: Round) -> Result<(), Stop> {
-        self.missing_stores(member_infos).map_or(Ok(()), |stores| self.demand_declared(stores, Some(round)))
-    }
-
-    fn demand_declared(&self, stores: LostStores, blocks_of: Option<Round>) -> Result<(), Stop> {
-        match self
-            .permissions
-            .iter()
-            .any(|it| matches!(it, Permission::DoWithout(lost) if lost.covers(&stores)))
-        {
-            true => Ok(()),
-            false => Err(Stop::StoresMissing { stores, blocks_of }),
-        }
-    }
-
-    /// The ranks that do not have the very stores which they had in the last epoch, if there are any.
-    fn missing_stores(&self, holders: &[MemberInfo]) -> Option<LostStores> {
-        let (old, branch) = self.choose()?;
-        // A process that runs may not have heard yet of an epoch that it has promised.
-        let least = self.successor(&branch.memory).map_or(0, |it| it.number);
-        let is_current = |it: &Account| {
-            it.promised >= least && (it.has(old) || (it.may_have_founded(old) && it.running.is_some()))
-        };
-        let others = self.ranks(|it| !is_current(it) || it.origin.fence == Fence::Copied);
-        let all = others.into_iter().chain(self.lost_voters(old, &branch.memory, holders));
-        let ranks = Vec::from_iter(BTreeSet::from_iter(all.filter(|rank| rank.0 < old.size)));
-        (!ranks.is_empty()).then_some(LostStores { ranks, epoch: old.id })
     }
 }
 

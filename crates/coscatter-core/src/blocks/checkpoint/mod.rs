@@ -45,8 +45,8 @@ impl Checkpoints {
         self.repair.lost.contains(&id)
     }
 
-    pub fn lost(&self) -> usize {
-        self.repair.lost.len()
+    pub fn lost(&self) -> &std::collections::BTreeSet<BlockId> {
+        &self.repair.lost
     }
 
     /// How many blocks this rank's disk lacks, and may yet get.

@@ -130,7 +130,8 @@ fn start_beside_the_last_holder() -> (Trial, Pid) {
 #[test]
 fn a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing() {
     let (mut trial, late) = start_beside_the_last_holder();
-    missing(trial.stop_of(late), &[1]);
+    // The store that rank 2 has left has that block too.
+    missing(trial.stop_of(late), &[1, 2]);
     trial.job.kill(1);
     trial.start_on(1, &trial.job.processes[1].disk.image.clone());
     trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
@@ -156,8 +157,7 @@ fn after_a_declared_loss() -> (Trial, Vec<Image>) {
 }
 
 #[test]
-#[should_panic(expected = "StoresMissing")]
-fn known_issue_a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_up_before() {
+fn a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_up_before() {
     for moment in 0..60 {
         let (mut trial, stores) = after_a_declared_loss();
         let first = trial.start_all_on(&stores)[0];
@@ -170,10 +170,82 @@ fn known_issue_a_kill_in_a_start_needs_no_declaration_though_a_block_was_given_u
 }
 
 #[test]
-#[should_panic(expected = "StoresMissing")]
-fn known_issue_a_whole_start_that_replaces_one_host_needs_a_declaration_while_an_earlier_loss_is_kept() {
+fn a_whole_start_that_replaces_one_host_needs_no_declaration_while_an_earlier_loss_is_kept() {
     let (mut trial, mut stores) = after_a_declared_loss();
     stores[4] = empty(1);
     trial.job.lose_disk(Rank(4), false);
+    trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
+}
+
+/// Rank 7, which is no voter, has moved to an empty store, and the job has committed there. It keeps rank 5's copies.
+/// Gives the job's stores, and the same with the one that rank 7 has left.
+fn after_a_move() -> (Trial, [Vec<Image>; 2]) {
+    let mut trial = job(&[0, 1, 2, 3, 4, 5, 6, 7], 0);
+    trial.job.kill(7);
+    trial.start_afresh(7, 7);
+    trial.commit_among(&trial.newest());
+    let stores = trial.power_off();
+    let stale = [&stores[..7], &[trial.job.processes[7].disk.image.clone()]].concat();
+    trial.job.lose_disk(Rank(7), true);
+    trial.pass(ms(2000));
+    (trial, [stores, stale])
+}
+
+fn have_all_blocks(trial: &Trial, before: &[Image]) -> bool {
+    let now = trial.newest().into_iter().map(|pid| &trial.job.processes[pid].disk.image);
+    now.zip(before).all(|(now, before)| before.sealed.keys().all(|id| now.sealed.contains_key(id)))
+}
+
+#[test]
+fn a_store_that_a_rank_had_left_does_not_pass_for_its_current_one_after_a_kill_in_a_start() {
+    let mut refusals = 0;
+    for moment in 0.. {
+        let (mut trial, [current, stale]) = after_a_move();
+        let last = trial.start_all_on(&stale)[7];
+        trial.step_until(|job| job.processes[last].disk.image.saved != stale[7].saved);
+        trial.pass_time(us(500) * moment).unwrap();
+        let mut stores = trial.power_off();
+        if current[7]
+            .sealed
+            .keys()
+            .filter(|id| id.owner == Rank(5))
+            .all(|id| stores[7].sealed.contains_key(id))
+        {
+            return assert!(refusals > 3);
+        }
+        stores[5].sealed.clear();
+        trial.job.lose_disk(Rank(5), false);
+        trial.pass(ms(2000));
+        missing(Some(trial.refuse(&stores)), &[7]);
+        (stores[7], refusals) = (current[7].clone(), refusals + 1);
+        trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
+        assert!(have_all_blocks(&trial, &current));
+    }
+}
+
+#[test]
+fn a_block_that_goes_missing_while_ranks_catch_up_is_not_given_up_without_the_replaced_store() {
+    let (mut trial, [current, stale]) = after_a_move();
+    let pids = trial.start_all_on(&stale);
+    trial.step_until(|job| job.processes[pids[1]].roster.is_some());
+    trial.job.processes[pids[1]].disk.image.sealed.retain(|id, _| id.owner != Rank(7));
+    trial.job.lose_disk(Rank(1), false);
+    trial.pass(ms(5000));
+    missing(pids.iter().find_map(|&pid| trial.stop_of(pid)), &[7]);
+    let stores = [&trial.power_off()[..7], &current[7..]].concat();
+    trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
+    assert!(have_all_blocks(&trial, &current));
+}
+
+#[test]
+fn a_replaced_store_is_not_asked_for_once_all_have_caught_up_though_nothing_has_committed() {
+    let (mut trial, [_, stale]) = after_a_move();
+    trial.start_all_on(&stale).into_iter().for_each(|pid| trial.await_join(pid));
+    trial.pass(ms(2000));
+    let mut stores = trial.power_off();
+    for rank in [5, 7] {
+        stores[rank].sealed.clear();
+        trial.job.lose_disk(Rank(rank as u32), false);
+    }
     trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
 }

@@ -23,7 +23,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// Whether these are the bytes of a file that has had no slot yet.
 pub(super) fn is_blank(bytes: &[u8]) -> bool {
-    bytes.is_empty() || STATE_FORMAT.body(bytes).is_some_and(|rest| rest.iter().all(|&byte| byte == 0))
+    let (_, rest) = STATE_FORMAT.split(bytes);
+    bytes.is_empty() || (rest.len() < bytes.len() && rest.iter().all(|&byte| byte == 0))
 }
 
 /// See [`StateFile::is_newly_taken`]. Format 5 showed it by one more byte.

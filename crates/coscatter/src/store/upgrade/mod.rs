@@ -14,21 +14,25 @@ mod tests;
 mod v2;
 mod v4;
 mod v5;
+mod v6;
 
 use bytes::Bytes;
 use coscatter_base::codec::{decode, decode_prefix, encode};
 use coscatter_base::{Malformed, Spec};
 use coscatter_control::history::state::Memory;
+use coscatter_control::upgraded_state;
 use coscatter_core::Label;
 
 /// A format that an earlier release wrote. Formats 1 and 3 were never released.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) enum Release {
     /// Format 2, but its files have no headers, its stores no name, and its blocks no first index.
     Unversioned,
     Format2,
     Format4,
     Format5,
+    /// Only its state differs from that of today.
+    Format6,
 }
 
 impl Release {
@@ -38,6 +42,7 @@ impl Release {
             2 => Some(Release::Format2),
             4 => Some(Release::Format4),
             5 => Some(Release::Format5),
+            6 => Some(Release::Format6),
             _ => None,
         }
     }
@@ -48,8 +53,9 @@ impl Release {
             (memory, members) if self == Release::Format5 && !members.is_empty() => {
                 v5::state(&memory, members)
             }
+            (memory, members) if self == Release::Format6 => v6::state(&memory, members),
             // Before format 5 only claims follow, and their processes cannot talk to this version.
-            (memory, _) => Ok(encode(&memory)),
+            (memory, _) => Ok(upgraded_state(&memory, Default::default(), None)),
         }
     }
 
@@ -73,6 +79,7 @@ impl Release {
             }
             Release::Format4 => decode_prefix(bytes).map(|(old, rest)| (v4::upgrade(old), rest))?,
             Release::Format5 => decode_prefix(bytes)?,
+            Release::Format6 => return decode_prefix(bytes),
         };
         Ok((v5::upgrade(old, |spec| self.spec(spec)), rest))
     }

@@ -2,7 +2,7 @@ use super::Release;
 use crate::store::format::SLOT_BYTES;
 use crate::store::slot::Slot;
 use crate::store::{Place, Store, block};
-use coscatter_base::codec::{decode, encode};
+use coscatter_base::codec::{decode, decode_prefix, encode};
 use coscatter_base::{Fault, Field, Op, Rank, Round, Type};
 use coscatter_control::history::state::Memory;
 use std::fs;
@@ -62,7 +62,7 @@ fn the_last_vetoes_of_format_2_may_be_unsaved_and_no_other_outcome() {
     ] {
         let commit_state = ((9_u64, 0_u64, 0_u64), 0_u64, reasons, None::<u64>);
         let old = encode(&(1_u64, None::<u64>, (0_u64, 0_u64), &commit_state, &commit_state));
-        let Memory { heard, tail, .. } = decode(&Release::Format2.state(&old).unwrap()).unwrap();
+        let Memory { heard, tail, .. } = decode_prefix(&Release::Format2.state(&old).unwrap()).unwrap().0;
         assert_eq!((heard.saved(), tail.commit_state.saved()), (Round(saved), Round(9)));
     }
 }
@@ -70,7 +70,7 @@ fn the_last_vetoes_of_format_2_may_be_unsaved_and_no_other_outcome() {
 #[test]
 fn an_epoch_of_format_4_descends_from_those_whose_commits_it_keeps() {
     let bytes = fs::read(store_of("state-4-block-4-job-1").join("state")).unwrap();
-    let Memory { epoch, tail, .. } = decode(&Slot::decode(&bytes).unwrap().state).unwrap();
+    let Memory { epoch, tail, .. } = decode_prefix(&Slot::decode(&bytes).unwrap().state).unwrap().0;
     let (first, ancestors) = (tail.commit_state.kept()[0], epoch.unwrap().ancestors);
     assert_eq!(
         Vec::from_iter(ancestors.iter().map(|it| (it.id, it.last_commit))),

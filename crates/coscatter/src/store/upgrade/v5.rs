@@ -115,7 +115,7 @@ type Claim = (Card, u128, Duration, Option<(u64, u64, u64)>, bool, u64, Vec<(u64
 type Card = (u32, u64, SocketAddr, (String, u64), u64, (u32, u64, u32, u32, u32));
 
 #[derive(Deserialize)]
-enum Ground {
+pub(super) enum Ground {
     Silence,
     Proof,
     WallClock(#[expect(dead_code)] Duration),
@@ -168,5 +168,6 @@ pub(super) fn state(memory: &state::Memory, members: &[u8]) -> Result<Vec<u8>, M
         born,
         path: checksum(&path),
     });
-    Ok(upgraded_state(memory, (location, fence), (yes != NO_YES).then_some(yes)))
+    let origin = state::Origin { fence, ..state::Origin::default() };
+    Ok(upgraded_state(memory, (location, origin), (yes != NO_YES).then_some(yes)))
 }
