@@ -6,6 +6,7 @@ mod model;
 mod outsiders;
 mod scrubbing;
 pub(super) mod takeovers;
+mod vacated;
 
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
