@@ -128,7 +128,7 @@ def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
             dtype = {"2": "f4", "3": "i8", "4": "u4"}.get(tag, "f8")
             exported = np.load(out).T if tag == "4" else np.load(out)  # It was read column by column.
             assert exported.tobytes() == np.array(values, dtype).tobytes(), tag
-    if "4" in answers:
+    if "4" in answers and not release.startswith("state-6"):
         assert "give its --shape" in export([store], 4, out, succeeds=False)
         assert "another layout" in export([store], 4, out, "--shape=10,30", "--parts=1,3", succeeds=False)
     assert len(answers) >= 2

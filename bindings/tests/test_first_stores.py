@@ -22,5 +22,6 @@ def test_the_first_of_two_machines_can_be_started_again_before_any_commit(tmp_pa
         job.commands["m0"].send_signal(signal.SIGTERM)
         job.code("m0")
         job.store = re.search(r"stay in (\S+) until", job.said("m0"))[1]
+        job.environment["TEMPORARY_COSCATTER_STORE"] = job.store
         job.boot(0)
         job.hear("m0", "] is in")

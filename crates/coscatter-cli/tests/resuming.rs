@@ -775,3 +775,22 @@ fn the_printed_command_begins_no_job_once_its_folder_has_been_cleared() {
     assert!(ended.code != Some(0) && ended.stderr.contains("no job to resume"), "{ended:?}");
     assert!(is_empty(temporary.path()));
 }
+
+#[test]
+fn a_resized_loop_begins_a_case_only_after_one_that_was_unfinished() {
+    let cases = [(None, &[][..]), (Some("close"), &["2"]), (Some("crash"), &["2", "1"])];
+    for (ranks, (first_end, expected)) in [1, 2].into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+        let folder = tempdir().unwrap();
+        let launch = |options: String, cases: &str, end: &str| {
+            let script = format!(
+                "for case in {cases}; do COSCATTER_WORLD=$case COSCATTER_STORE=$COSCATTER_STORE/$case \
+                 \"$0\" --exact rank --ignored --nocapture; done; true"
+            );
+            let mut command = run(&format!("{options} --store {}", folder.path().display()));
+            Job::start(command.args(["sh", "-c", &script]).arg(this_program()).env("END", end)).wait()
+        };
+        first_end.into_iter().for_each(|end| _ = launch("-n 3".into(), "a", end));
+        let ended = launch(format!("-n {ranks} --resize"), "a b", "close");
+        assert_eq!(counts(&ended.stdout), expected, "{ranks} rank(s) after {first_end:?}: {ended:?}");
+    }
+}

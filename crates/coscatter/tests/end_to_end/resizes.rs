@@ -373,7 +373,13 @@ fn a_rank_that_has_lost_its_state_catches_up_though_its_blocks_are_from_before_a
 
 #[test]
 fn a_later_world_of_a_resized_launch_may_be_a_new_one() {
-    let machines = machines_after("abc");
+    let machines = Machines(tempdir().unwrap());
+    let crashed = each(machines.configs("abc", false), |config| {
+        let world = World::join(config).unwrap();
+        step(&world, 0);
+        world
+    });
+    drop(crashed);
     each(machines.configs("ab", true), |mut config| {
         World::join(config.clone()).unwrap().close().unwrap();
         (config.world, config.store) = (Some("next".into()), config.store.map(|it| it.join("next")));

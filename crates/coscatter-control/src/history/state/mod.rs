@@ -162,7 +162,7 @@ impl Memory {
 enum Permission {
     /// `COSCATTER_RESIZE`.
     Resize,
-    /// The same, in a later world of the launch, which need not have anything to resume.
+    /// The same, once the launch has resumed an unfinished world. A later one need not have anything to resume.
     Begin,
     /// `COSCATTER_LOST`.
     DoWithout(LostStores),

@@ -249,3 +249,22 @@ fn a_replaced_store_is_not_asked_for_once_all_have_caught_up_though_nothing_has_
     }
     trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
 }
+
+#[test]
+fn a_store_that_was_annexed_does_not_pass_for_its_ranks_current_one() {
+    let mut trial = job(&[0, 1, 2, 3, 4, 5, 6, 7], 0);
+    let mut disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
+    let beside = disks[4].beside.clone();
+    for rank in [5, 7].map(Rank) {
+        let left = std::mem::replace(&mut disks[rank.index()].image, empty(rank.0.into()));
+        beside.borrow_mut().insert(rank, left);
+    }
+    (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
+    trial.commit_among(&trial.newest());
+    let mut stores = trial.power_off();
+    for (rank, annexed) in beside.take() {
+        stores[rank.index()] = annexed;
+        trial.job.lose_disk(rank, true);
+    }
+    missing(Some(trial.refuse(&stores)), &[5, 7]);
+}

@@ -44,12 +44,7 @@ pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: b
     }
 }
 
-/// Whether an earlier process of this rank's script has used an id.
-pub(super) fn has_any(script: Option<&Script>) -> bool {
-    own_notes(script).has_any()
-}
-
-fn own_notes(script: Option<&Script>) -> Notes {
+pub(super) fn own_notes(script: Option<&Script>) -> Notes {
     notes_of(&script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone()))
 }
 
