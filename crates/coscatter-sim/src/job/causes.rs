@@ -6,10 +6,10 @@ use super::Job;
 use crate::agenda::Pid;
 use crate::disk::Image;
 use crate::judge::forks::{check_kept, last_commit};
-use bytes::Bytes;
 use coscatter_base::codec::decode_prefix;
-use coscatter_base::{BlockId, LostStores, Rank, Roster, Round, Spec, Stop};
+use coscatter_base::{BlockId, LostStores, Rank, Roster, Round, Stop};
 use coscatter_control::history::state::{CommitId, Epoch, Memory};
+use coscatter_core::node::memory_in;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -26,8 +26,7 @@ pub struct Standing {
 }
 
 fn memories(image: &Image) -> Vec<Memory> {
-    let label = |record: &Bytes| decode_prefix::<(Spec, u64, Bytes)>(record).ok().map(|((.., it), _)| it);
-    let labels = image.sealed.values().filter_map(|records| label(&records[0]));
+    let labels = image.sealed.values().filter_map(|records| memory_in(&records[0]));
     image.saved.clone().into_iter().chain(labels).filter_map(|it| Some(decode_prefix(&it).ok()?.0)).collect()
 }
 

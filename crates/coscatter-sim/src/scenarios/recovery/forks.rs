@@ -367,6 +367,13 @@ fn a_newcomer_with_the_store_of_another_run_stops_alone() {
 }
 
 #[test]
+fn the_blocks_of_another_run_stop_a_newcomer_whose_state_is_lost() {
+    let mut trial = Trial::start(idle(vec![0, 1], Policy::Direct, JobConfig::min_budget_bytes(2))).unwrap();
+    let stale = Image { saved: None, given: None, ..trial.store_of_another_run_for(1) };
+    come_back_on(&mut trial, 1, &stale);
+}
+
+#[test]
 fn a_running_job_without_a_commit_does_not_take_the_history_of_a_newcomer() {
     let mut trial = Trial::start(idle(vec![0, 1], Policy::Direct, JobConfig::min_budget_bytes(2))).unwrap();
     let stale = trial.store_of_another_run_for(1);
