@@ -325,3 +325,18 @@ fn a_world_that_is_paused_does_not_hide_the_others_under_its_launcher() {
         kill_process(rank, Signal::CONT).unwrap();
     }
 }
+
+#[test]
+fn a_seed_answers_also_while_it_passes_to_another_rank() {
+    let job = Scripted::with_seed_at(3, &[]);
+    let its_pid = job.pid(0).as_raw_pid() as u32;
+    let found = coscatter::observe::jobs_here().into_iter().find(|it| it.pids.contains(&its_pid)).unwrap();
+    let ask = || coscatter::observe::ask(found.seeds[0], &found.key, Duration::from_secs(60));
+    let others = || (0..8).filter(|&rank| rank != 3);
+    others().for_each(|rank| job.signal(rank, Signal::STOP));
+    job.hold(3);
+    job.signal(3, Signal::KILL);
+    eventually("the seed is vacant", || std::net::TcpStream::connect(found.seeds[0]).is_err());
+    others().for_each(|rank| job.signal(rank, Signal::CONT));
+    assert_ne!(ask().unwrap().rank.0, 3);
+}

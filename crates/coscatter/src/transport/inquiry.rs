@@ -5,6 +5,7 @@
 
 use super::Net;
 use super::handshake::{Failure, Handshake, Message, Word};
+use super::listeners::SEED_RETRY;
 use super::socket::{self, Socket, if_ready};
 use crate::bootstrap::key::Key;
 use crate::error::{Error, Result};
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 
 /// An overview has under 8 KiB, which fits the buffer of a new socket.
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 /// Sends an overview to a proven asker. If it does not fit, the asker finds it cut short.
 pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
@@ -69,11 +71,22 @@ pub(crate) fn offer(
 /// Asks whichever rank listens at `address`, its own or a seed's, for its view of the job.
 ///
 /// A rank answers while its caller computes, while it joins and while its job is stuck.
+/// A seed is vacant for up to a second when it passes to another rank, so an address that refuses is tried for two.
 ///
 /// # Errors
 /// [`Error::Io`] if nobody listens there, has this key, or answers within `patience`.
 pub fn ask(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overview> {
-    converse(address, key, None, patience).map_err(|failure| {
+    let began = Instant::now();
+    let answer = loop {
+        let answer = converse(address, key, None, patience.saturating_sub(began.elapsed()));
+        let is_vacant =
+            matches!(&answer, Err(Failure::Broken(it)) if it.kind() == ErrorKind::ConnectionRefused);
+        if !is_vacant || began.elapsed() + BETWEEN_TRIES > (patience / 2).min(2 * SEED_RETRY) {
+            break answer;
+        }
+        std::thread::sleep(BETWEEN_TRIES);
+    };
+    answer.map_err(|failure| {
         let why = match failure {
             Failure::Broken(error) if error.kind() == ErrorKind::TimedOut => {
                 format!("no answer in {patience:?}; that rank may be paused, or its host down")

@@ -15,7 +15,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-const SEED_RETRY: Duration = Duration::from_secs(1);
+pub(super) const SEED_RETRY: Duration = Duration::from_secs(1);
 /// The most connections of other users that one call turns away.
 const REFUSALS_AT_ONCE: usize = 8;
 
