@@ -75,8 +75,10 @@ fn rank() {
         }
         "close-and-join-the-next" => {
             world.close().unwrap();
-            // SAFETY: the world's threads have ended, and the harness's own only waits.
-            unsafe { std::env::set_var("END", std::env::var("NEXT_END").unwrap()) };
+            for (name, value) in std::env::vars() {
+                // SAFETY: the world's threads have ended, and the harness's own only waits.
+                name.strip_prefix("NEXT_").inspect(|name| unsafe { std::env::set_var(name, value) });
+            }
             rank()
         }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
@@ -347,6 +349,19 @@ fn a_program_that_crashed_in_its_second_world_is_asked_whether_it_repeats_the_fi
         let crashed = Job::start(&mut command).wait();
         follow(&refusals(&crashed.stderr, temporary.path())[0][choice]);
         assert_eq!(counts(&resume(&crashed.stderr).stdout), expected);
+    }
+}
+
+#[test]
+fn three_ranks_that_crashed_in_their_second_world_resume_it_whether_they_repeat_the_first_or_skip_it() {
+    let both = "NEXT_COSCATTER_WORLD=next NEXT_END=${END:-crash} END=close-and-join-the-next rank";
+    let skips = format!("if [ $END ]; then next; else {both}; fi");
+    for (script, expected) in [(both, &["1", "2"][..]), (&skips, &["2"])] {
+        let temporary = tempdir().unwrap();
+        let crashed = start_script("", temporary.path(), script).wait();
+        assert_eq!(counts(&crashed.stdout), ["1", "1"], "{crashed:?}");
+        let resumed = resume(&crashed.stderr);
+        assert_eq!(counts(&resumed.stdout), expected, "{resumed:?}");
     }
 }
 

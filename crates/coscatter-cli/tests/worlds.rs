@@ -183,6 +183,8 @@ fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world(
 fn a_script_restarts_its_rank_by_saying_so() {
     for text in [
         "case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_JOB=a; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_JOB=a COSCATTER_STORE=$HOME/disk; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
         "export COSCATTER_WORLD=a COSCATTER_STORE=$HOME/disk-$RANK; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
         "export COSCATTER_WORLD=a; \
          COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
