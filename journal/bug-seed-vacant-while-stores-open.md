@@ -10,7 +10,14 @@
 
 **Cost.** Paused ranks of the same machine can delay such a slow join by 0.25 s, or by 20 ms each if they are many.
 
-**What stays.** A seed that does pass to another rank is vacant for up to a second, as when its holder dies.
+## A seed that passes to another rank
 
-On a busy machine that topology can still fail the check that a join of 1.5 s names only the dead rank. In a traced run the ranks took 0.7 to 1.3 s to open their stores, so those that were named had only just begun to announce themselves.
-No sync was slow. Seven ranks take 0.3 s. The likely reason is that one Python process serves all the test's disks, but that was not measured apart. The check is unchanged.
+It is vacant for up to a second, as when its holder dies, and `coscatter status` took that refusal for the answer. It now tries a refusing address for 2 s, or half of its timeout if that is less.
+So it takes that much longer to say that no job is there. The test is `a_seed_answers_also_while_it_passes_to_another_rank`.
+
+## The join's timeout in that topology
+
+On a busy machine, joins of 1.5 s also named ranks that had been started. Those had taken 1.2 to 1.4 s to open their stores, with no slow sync, and so had only just begun to announce themselves.
+
+The test's disks were the cause. One Python process serves all 18, and its threads passed the interpreter's lock from core to core. With all on one core the stores open in 0.4 to 0.5 s, and the test now keeps them there.
+The check, the timeout and the library are unchanged.

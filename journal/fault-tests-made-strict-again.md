@@ -11,5 +11,10 @@ A reading of the history found these to have been loosened. None of them had hid
 | In the chaos test an old disk was never also a copy. | Among random faults, every other old disk is copied to a new folder. |
 | In the chaos test any sync of over 50 ms lengthened the time limits. | Not if the rank's own writes explain it, at 4 MB/s. |
 | One such sync excused any delay in opening a store. | The machine's stalls must account for all of the delay. A doctored record checks that. |
+| The chaos test took any stop for missing stores, whomever it named. | It must name every emptied disk of a single fault, and no spared one (`checker/declarations.py`). |
+| A restarted rank could be told *forgotten* or *expired* of any round. | Only after 24 runs of failures, as the documents say. |
+| *Unavailable* was excused wherever faults overlapped. | They must strike the reader or both holders. Cuts, partitions and visits to other hosts still excuse it. |
+| The test of a crash in a second world had one rank, since several may no longer use a name twice. | Another has three ranks, and a name for the second world. |
+| A script's restart of its rank was tested only with `COSCATTER_WORLD`. | Also with only `COSCATTER_JOB`. The old cases, whose ranks choose different stores, wait out their join: those now count as different worlds. |
 
 A light sync that a busy machine holds up still lengthens the limits, as a process that oversleeps does. Without that, the test would fail by chance.

@@ -423,3 +423,47 @@ def rounds_stop(history):
 @breaks("L2")
 def a_rank_stops(history):
     history.processes[0].all.append({"is": "stop", "error": "Internal", "t": history.ended})
+
+
+def a_declaration(history, choose):
+    """Rank 0 and its partner lose their disks. `choose` takes those and the others, and gives whom the job names."""
+    lost, late = [0, history.hosts.partner(0)], history.ended + 1
+    history.faults.append({"kind": "kill", "ranks": lost, "begin": late, "end": late})
+    history.faults[-1] |= {"disks": "too many lost", "wiped": lost}
+    named = choose(lost, [it for it in range(history.size) if it not in lost])
+    history.by_rank[0][-1].all.append({"is": "declares", "ranks": named, "blocks": True, "t": late})
+
+
+@keeps(9)
+def the_lost_stores_are_named(history):
+    a_declaration(history, lambda lost, _: lost)
+
+
+@breaks(9)
+def a_sound_store_is_named_as_missing(history):
+    a_declaration(history, lambda lost, others: lost + others[:1])
+
+
+@breaks(9)
+def an_empty_store_is_not_named(history):
+    a_declaration(history, lambda lost, _: lost[:1])
+
+
+@breaks(4)
+def a_restarted_rank_is_told_that_the_last_commit_has_expired(history):
+    last = history.commits[-1].number
+    told = {"is": "recalled", "asked": last, "decided": last, "error": "Expired", "t": history.ended}
+    history.by_rank[0][-1].all.append(told)
+
+
+@breaks(14)
+def a_block_is_unavailable_while_two_faults_spare_its_copy(history):
+    spared = {0, history.hosts.partner(0)}
+    reader, late = history.by_rank[max(set(range(history.size)) - spared)][-1], history.ended + 1
+    for it in history.faults:
+        it.pop("visits", None)
+    history.faults += [{"kind": kind, "ranks": [0], "begin": late, "end": late} for kind in ("pause", "kill")]
+    for it in history.processes:
+        it.all[:] = [event for event in it.all if event["is"] != "closed"]
+    asked = history.commits[-1].number
+    reader.all.append({"is": "open", "asked": asked, "began": late, "error": "Unavailable", "owner": 0, "t": late})

@@ -151,11 +151,15 @@ def errors_are_justified(history, tries):
         elif error == "Unavailable":
             episodes = history.episodes_between(began, got["t"])
             excused = any(
-                not it.single
-                or out_of_reach(history, it.single, process, got["owner"])
+                out_of_reach(history, it.single, process, got["owner"])
                 and not is_short_pause(history, it.single)
                 for it in episodes
+                if it.single
             )
+            if not all(it.single for it in episodes):
+                faults = [fault for it in episodes for fault in it.faults]
+                excused |= together_out_of_reach(history, faults, process, got["owner"])
+                excused |= any(met_its_deadline(process, began, got, it) for it in faults)
             excused |= any(met_its_deadline(process, began, got, it.single) for it in episodes if it.single)
             excused |= have_closed(history, got["owner"], got["t"])
             if history.faults is not None and not excused and not history.starved(got["t"]):
@@ -199,6 +203,14 @@ def out_of_reach(history, fault, reader, owner):
         return False
     down = set(fault["ranks"])
     return reader.rank in down or owner in down and (history.bare or history.hosts.partner(owner) in down)
+
+
+def together_out_of_reach(history, faults, reader, owner):
+    """The same for faults that overlap. Any may add to a silence, and a rank that visits another host changes the partners."""
+    if any(it["kind"] in ("cut", "partition") for it in faults) or any("visits" in it for it in history.faults):
+        return True
+    struck = {"kind": "pause", "ranks": [rank for it in faults for rank in it["ranks"]]}
+    return out_of_reach(history, struck, reader, owner)
 
 
 def reads_are_served_while_owners_are_down(history):

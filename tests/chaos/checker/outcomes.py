@@ -82,6 +82,9 @@ def restarted_ranks_recall_the_same(history):
             it = history.rounds[told["asked"]]
             history.counts["outcomes recalled"] += 1
             if told.get("error") == "Expired" or told.get("fault") == "Forgotten" and it.failure:
+                # It asks only about rounds from its oldest kept one on.
+                if not may_be_forgotten(history, it.number, told["decided"], told["t"]):
+                    yield 4, f"{process} was told {told}, though under 24 runs of failures had followed"
                 continue
             if told.get("error") == "Failed" and it.failure:
                 texts = {call.outcome["text"] for call in it.failures if call.outcome["fault"] != "Forgotten"}
@@ -95,20 +98,24 @@ def restarted_ranks_recall_the_same(history):
                 yield 4, f"{process} was told {told}, but others had {it.failure or f'tag {it.tag}'}"
 
 
+def may_be_forgotten(history, number, stands_at, time):
+    """Nothing commits while a rank lags, so the 24 runs of failures must come before the next commit after where it stands."""
+    numbers = [commit.number for commit in history.successes] + [max(stands_at, *history.rounds) + 1]
+    behind = range(number + 1, numbers[bisect.bisect_right(numbers, stands_at)])
+    reasons = [None if it in numbers else reason_of(history, it) for it in behind]
+    ruins = (it for it in history.faults or [] if it.get("ruin") and it["begin"] < time)
+    return (
+        sum(reason is not None for reason, _ in itertools.groupby(reasons)) >= 24
+        or any(not history.hosts.may_lose_log(it["ranks"]) for it in ruins)
+        or (history.bare and any(str(reason).startswith("HistoryLost") for reason in reasons))
+    )
+
+
 def only_laggards_hear_forgotten(history):
-    """Nothing commits while a rank lags, so the 24 runs of failures must come before the next commit."""
-    numbers = [commit.number for commit in history.successes] + [max(history.rounds, default=0) + 1]
-    ruins = [
-        it for it in history.faults or [] if it.get("ruin") and not history.hosts.may_lose_log(it["ranks"])
-    ]
     for it in history.rounds.values():
         for call in (call for call in it.failures if call.outcome["fault"] == "Forgotten"):
-            behind = range(it.number + 1, numbers[bisect.bisect_right(numbers, it.number)])
-            reasons = [reason_of(history, number) for number in behind]
-            excused = any(ruin["begin"] < call.outcome["t"] for ruin in ruins)
-            excused |= history.bare and any(str(reason).startswith("HistoryLost") for reason in reasons)
-            if (runs := len(list(itertools.groupby(reasons)))) < 24 and not excused:
-                yield 4, f"{call} heard round {it.number} as forgotten, only {runs} runs of failures behind"
+            if not may_be_forgotten(history, it.number, it.number, call.outcome["t"]):
+                yield 4, f"{call} heard round {it.number} as forgotten, under 24 runs of failures behind"
 
 
 def reason_of(history, number):
@@ -305,16 +312,6 @@ def all_ends_well(history):
         yield "L1", f"ranks {left} never {'stopped, though the log was lost' if lost else 'closed'}"
 
 
-def only_grave_losses_need_an_operator(history):
-    for process in history.processes if history.faults is not None else []:
-        for asked in process.events["declares"]:
-            history.counts["losses declared"] += 1
-            faults = [fault for it in history.episodes_between(asked["t"], asked["t"]) for fault in it.faults]
-            lost = {rank for it in faults if it.get("disks", "intact") != "intact" for rank in it["ranks"]}
-            if history.bare or not history.hosts.needs_an_operator(lost, asked["blocks"]):
-                yield 9, f"{process} was refused for {asked}, though only the disks of {lost} were lost"
-
-
 def nothing_panics(history):
     for process in history.processes:
         yield from ((17, f"{process} logged: {it['text']}") for it in process.events["panic"])
@@ -333,6 +330,5 @@ CHECKS = [
     restarted_ranks_catch_up,
     survivors_are_told,
     all_ends_well,
-    only_grave_losses_need_an_operator,
     nothing_panics,
 ]

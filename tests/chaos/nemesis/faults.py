@@ -128,6 +128,7 @@ class Strike:
                     job.disks[rank].damage(self.dice)
                 else:
                     job.disks[rank].restore({})
+                    self.fault.setdefault("wiped", []).append(rank)
             job.ending = True
             job.start(self.ranks)
 

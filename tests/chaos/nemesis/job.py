@@ -98,7 +98,10 @@ class Job:
         self.names = [f"host{host}" for host in range(count)]
         self.disks = [Disk() for _ in self.ranks]
         stored = topology.scenes and topology.durability == "stored"
-        self.valves = [Valve(self.disks[it].folder, RECORDS / f"{it}.syncs") for it in self.ranks if stored]
+        # Many threads that pass Python's lock from core to core take three times as long to open their stores.
+        cores = sorted(os.sched_getaffinity(0))
+        cores = [secrets.choice(cores)] if len(self.ranks) > 16 else cores
+        self.valves = [Valve(self.disks[it].folder, RECORDS / f"{it}.syncs", cores) for it in self.ranks if stored]
         self.snapshots, self.old_disks = [[] for _ in self.ranks], itertools.count()
         self.settings = {
             "SIZE": len(self.ranks),

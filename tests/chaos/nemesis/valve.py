@@ -66,8 +66,8 @@ def names(body):
 
 
 class Valve:
-    def __init__(self, behind, log):
-        """`log` gets the times of the syncs over which the machine itself was slow."""
+    def __init__(self, behind, log, cores):
+        """`log` gets the times of the syncs over which the machine itself was slow. It is served on `cores`."""
         self.log = log
         self.behind, self.folder = behind, behind.with_suffix(".valve")
         self.folder.mkdir()
@@ -77,9 +77,10 @@ class Valve:
         self.unsynced_bytes = 0
         self.nodes, self.lookups, self.listings = {}, {}, {}
         self.device = mount(self.folder)
-        threading.Thread(target=self._serve, daemon=True).start()
+        threading.Thread(target=self._serve, args=[cores], daemon=True).start()
 
-    def _serve(self):
+    def _serve(self, cores):
+        os.sched_setaffinity(0, cores)
         while True:
             try:
                 request = os.read(self.device, 2 * LARGEST_WRITE)

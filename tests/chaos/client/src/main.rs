@@ -114,7 +114,7 @@ fn main() -> Result<()> {
         match (watch::resident_bytes(), World::join(config.clone())) {
             // It is its own operator. The checker judges whether the job had cause to ask for one.
             (_, Err(coscatter::Error::Stopped(coscatter::Stop::StoresMissing { stores, blocks_of }))) => {
-                record.put("declares", json!({"stores": stores.to_string(), "blocks": blocks_of.is_some()}));
+                record.put("declares", json!({"ranks": stores.ranks, "blocks": blocks_of.is_some()}));
                 (config.lost, config.restarts) = (Some(stores), config.restarts + 1);
             }
             (bytes, joined) => {
