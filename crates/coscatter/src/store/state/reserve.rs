@@ -16,6 +16,11 @@ pub(super) fn is_shared(folder: &Folder) -> bool {
     folder.is_on_network || folder.names().is_ok_and(|names| names.iter().any(|name| name == RESERVE))
 }
 
+/// Shows that the store is shared, and takes no room.
+pub(super) fn mark(folder: &Folder) -> io::Result<()> {
+    folder.create(RESERVE).map(drop)
+}
+
 /// Makes the reserve whole, unless it is. With no room, the file stays as it is.
 pub(super) fn fill(folder: &Folder) -> io::Result<()> {
     let file = match folder.visit(RESERVE) {

@@ -76,7 +76,8 @@ impl StateFile {
     /// A full disk must not keep a save from being made, so a failure waits for the next call.
     pub fn keep_reserve(&self, folder: &Folder) {
         if self.is_shared {
-            let _ = reserve::fill(folder);
+            // Until its first save the state file has not claimed its own room, which comes first.
+            let _ = if self.is_new() { reserve::mark(folder) } else { reserve::fill(folder) };
         }
     }
 
@@ -108,6 +109,8 @@ impl StateFile {
             // Or else damage to this file would bring back an older state.
             self.remove_lower(folder)?;
             self.is_newly_taken = false;
+            self.keep_reserve(folder);
+        } else if self.saves == 1 {
             self.keep_reserve(folder);
         }
         Ok(())
