@@ -12,6 +12,12 @@
 
 **Cost.** A broadcast program needs `COSCATTER_JOB` to resume.
 
-**Still open, and not tried:** ranks that call one interpreter by two names, or a program that changes its folder with a wrapper on only some ranks. They warn at once that
-`COSCATTER_WORLD` mends it. Another default name would also change the names of the folders in kept default stores.
-`known_issue_ranks_that_call_one_program_by_two_names_do_not_join` shows it.
+**`python` and `python3`** are now one name between ranks. The folders of default stores keep the name as it was called, so kept ones resume.
+Test: `python_is_python3_but_any_other_name_of_a_program_may_be_another_case`.
+
+**Two kinds stay apart on purpose.** They warn at once that `COSCATTER_WORLD` joins them, and wait, since either may be a case ahead.
+
+| ranks | why they are not joined |
+|---|---|
+| call one file by other names | A program may do another thing under each name, and `python3.11` may follow `python3.10` in a loop. |
+| change their folder, with a wrapper on only some | The folder as the library is loaded would join them. It would also sum a wrapped program's cases that only their folders tell apart. |

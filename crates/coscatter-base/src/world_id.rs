@@ -17,6 +17,8 @@ pub struct WorldId {
     pub allocation: Option<u64>,
     /// A digest of the working folder of `coscatter run`.
     pub folder: Option<u64>,
+    /// How often the rank's script has run this command before. A world that has begun no longer asks.
+    pub earlier_runs: Option<u8>,
 }
 
 /// How another process's world differs from ours.
@@ -30,6 +32,8 @@ pub enum OtherId {
     Name,
     /// Its launcher runs in another folder, or in another job of the scheduler.
     Site,
+    /// Its script has run its command more often, or less.
+    Run,
 }
 
 impl WorldId {
@@ -42,6 +46,9 @@ impl WorldId {
             _ if self.name != other.name => Some(OtherId::Name),
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
+            }
+            _ if differ(self.earlier_runs.map(u64::from), other.earlier_runs.map(u64::from)) => {
+                Some(OtherId::Run)
             }
             _ => None,
         }
@@ -65,6 +72,10 @@ impl OtherId {
                 "theirs has another name. They have another COSCATTER_WORLD, or without one another COSCATTER_JOB, \
                  another program or other arguments. A script that picks another working folder, or another \
                  folder for its store, counts too. If they belong with this rank, give all the same COSCATTER_WORLD"
+            }
+            OtherId::Run => {
+                "their scripts have run this command more often or less, so a rank may have missed a case. Give each case \
+                 its own COSCATTER_WORLD. To try one case again, raise COSCATTER_RESTARTS for each try"
             }
             OtherId::Site => {
                 "they were launched in another working folder, or in another job of the scheduler. Give each job its own \

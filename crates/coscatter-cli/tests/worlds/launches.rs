@@ -90,6 +90,26 @@ fn a_name_for_the_job_does_not_make_its_cases_one_world() {
     assert_kept_apart(Job::start(&mut script("-n 2", home.path(), "1:1:join:die", text)), ANOTHER_NAME);
 }
 
+#[test]
+fn a_rank_whose_very_first_case_dies_before_its_join_does_not_take_the_next_to_the_others() {
+    let under_srun = format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare; case_ 1; case_ 10");
+    for text in ["case_ 1; case_ 10", "export COSCATTER_WORLD=all; case_ 1; only 10", &under_srun] {
+        let home = tempdir().unwrap();
+        assert_kept_apart(
+            Job::start(&mut script("-n 2", home.path(), "1:1:join:die", text)),
+            "missed a case",
+        );
+    }
+}
+
+#[test]
+fn ranks_that_have_all_run_their_command_without_a_join_meet_and_take_one_back_that_has_not() {
+    let (home, text) = (tempdir().unwrap(), "case_ 5; case_ 1 || COSCATTER_RESTARTS=1 case_ 1");
+    let at = "5:0:join:die 5:1:join:die 5:2:join:die 1:1:step:die";
+    let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), at, text)).wait();
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
+}
+
 /// Runs the cases in `CASES`, one after the other, under the default name.
 #[test]
 #[ignore = "not a test: others start it as their ranks"]
@@ -164,11 +184,15 @@ fn a_ranks_other_worlds_tell_its_launcher_nothing() {
     assert_eq!(results(&ended), ["5 right", "0 joined", "1 right", "1 joined"], "{ended:?}");
 }
 
-/// See journal/bug-ranks-that-never-meet.md.
 #[test]
-#[should_panic(expected = "they did not join")]
-fn known_issue_ranks_that_call_one_program_by_two_names_do_not_join() {
-    let text = "ln -s \"$0\" ~/name-$RANK; INPUT=1 COSCATTER_JOIN_TIMEOUT=1s exec ~/name-$RANK --exact rank --ignored --nocapture";
-    let ended = Job::start(&mut script("-n 2", tempdir().unwrap().path(), "", text)).wait();
-    assert_eq!(results(&ended), ["1 right"], "they did not join");
+fn python_is_python3_but_any_other_name_of_a_program_may_be_another_case() {
+    let start = |home: &TempDir, suffix| {
+        let text = format!(
+            "name=~/python; [ $RANK = 0 ] || name=${{name}}{suffix}; ln -s \"$0\" $name; \
+             INPUT=1 exec $name --exact rank --ignored --nocapture"
+        );
+        Job::start(&mut script("-n 2", home.path(), "", &text))
+    };
+    assert_eq!(results(&start(&tempdir().unwrap(), "3").wait()), ["1 right"]);
+    assert_kept_apart(start(&tempdir().unwrap(), "-deep"), ANOTHER_NAME);
 }

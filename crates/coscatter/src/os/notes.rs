@@ -25,8 +25,8 @@ impl Notes {
         Note(Path::new(FOLDER).join(format!("{}{digest:016x}", self.0)))
     }
 
-    pub fn has_any(&self) -> bool {
-        names().any(|name| name.starts_with(&self.0))
+    pub fn count(&self) -> usize {
+        names().filter(|name| name.starts_with(&self.0)).count()
     }
 }
 

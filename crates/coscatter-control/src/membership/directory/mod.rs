@@ -274,6 +274,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch, timeline: Option<Timeline>) {
         self.own.begin(epoch);
+        self.world.id.earlier_runs = None;
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::of_member(epoch, timeline));
         self.store.begin();
         self.contacts.clear();

@@ -9,6 +9,27 @@ use super::known::{AGENTS, LAUNCHERS, SUPERVISOR};
 use super::nesting::Innermost;
 use super::script::Script;
 
+/// What the innermost launcher has started.
+pub(crate) struct Launched {
+    /// This process, or its [`Script`].
+    pub pid: String,
+    pub rank: usize,
+    /// The launcher's id for the job.
+    pub id: String,
+    is_alone: bool,
+}
+
+impl Launched {
+    pub fn innermost() -> Option<Launched> {
+        let variables = std::env::vars_os().collect();
+        // Most processes have no launcher, and need not look at their ancestors.
+        LAUNCHERS.iter().find_map(|it| (it.read)(&variables))?;
+        let Innermost { launcher, claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
+        let pid = Script::find(launcher.name).map_or_else(|| std::process::id().to_string(), |it| it.pid);
+        Some(Launched { pid, rank: claim.rank.number().ok()?, is_alone: claim.is_alone(), id: claim.id })
+    }
+}
+
 /// The process that `coscatter run` has started as a rank, or else the innermost other launcher: this one, or an ancestor.
 ///
 /// A launcher's only task is none if it has a shell on a terminal, as under `srun --pty`. In that the user starts one job after another.
@@ -18,10 +39,9 @@ pub(crate) fn launched_process() -> Option<String> {
     if let Some(pair) = by_ours {
         return Some(pair[0].clone());
     }
-    let innermost = Innermost::find(&std::env::vars_os().collect(), Nearest::find().as_ref())?;
-    let pid = Script::find(innermost.launcher.name).map_or_else(|| line[0].clone(), |it| it.pid);
+    let Launched { pid, is_alone, .. } = Launched::innermost()?;
     let mut scripts = line.iter().rev().skip_while(|it| **it != pid).filter(|it| **it != line[0]);
-    let is_interactive = innermost.claim.is_alone() && scripts.any(|it| has_own_terminal(it));
+    let is_interactive = is_alone && scripts.any(|it| has_own_terminal(it));
     (!is_interactive).then_some(pid)
 }
 

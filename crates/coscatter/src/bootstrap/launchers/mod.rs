@@ -23,7 +23,7 @@ pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
-pub(crate) use launched::launched_process;
+pub(crate) use launched::{Launched, launched_process};
 pub(crate) use script::{Script, change};
 
 use crate::error::{Error, Result};

@@ -4,6 +4,7 @@
 //! case, since a rank may have passed over one. It is refused: here within a process, and by [`used`] within a rank.
 //! A refusal lasts, or a loop of tries would get past it.
 
+mod runs;
 mod used;
 
 pub use crate::os::notes::remove_stale_ids;
@@ -55,8 +56,8 @@ impl Joining {
     #[inline(never)] // Its hashers are large, and the caller's stack may be small.
     pub fn begin(config: &Config) -> Result<Joining> {
         let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
-        let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
-        let in_store = (name, count((ranks, &config.store), name, config.restarts).count);
+        let ([as_called, name], ranks) = (names(config, script.as_ref()), (config.rank, config.size));
+        let in_store = (as_called, count((ranks, &config.store), as_called, config.restarts).count);
         let mut joining = Joining { applicant: applicant(config, name), in_store, ..Joining::default() };
         joining.has_resumed = note_of_resuming(config, script.as_ref()).map(Arc::new);
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
@@ -81,6 +82,7 @@ impl Joining {
             );
             return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
+        id.earlier_runs = runs::earlier(config);
         id.launch = start.name.as_ref().map(|it| keyed(it));
         id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
             Some(written) => Some(keyed(&written)),
@@ -164,16 +166,23 @@ fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
     Counted { count, is_first, is_first_of_name: last.is_none_or(|last| last.pid != pid) }
 }
 
-/// A digest of the world's name. It leaves out the store and the working folder that a launcher gave, which each machine
-/// may have for itself.
-fn name(config: &Config, script: Option<&Script>) -> u64 {
+/// Digests of the world's name. They leave out the store and the working folder that a launcher gave, which each machine
+/// may have for itself. The first names folders. The second is for other ranks, on whose machine `python` may be `python3`.
+fn names(config: &Config, script: Option<&Script>) -> [u64; 2] {
     if let Some(world) = &config.world {
-        return lasting_digest(&[world.into()], &[None]);
+        return [lasting_digest(&[world.into()], &[None]); 2];
     }
     let [folder, store] = script.map(Script::changes).unwrap_or_default();
     let command = config.inherited_command.as_ref().map_or_else(command, |it| vec![it.into()]);
-    let words = Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command));
-    lasting_digest(&words, &[subfolder(config), folder, store])
+    let mut usual = command.clone();
+    usual.iter_mut().take(1).filter(|program| *program == "python").for_each(|program| program.push("3"));
+    let paths = [subfolder(config), folder, store];
+    [command, usual].map(|command| {
+        lasting_digest(
+            &Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command)),
+            &paths,
+        )
+    })
 }
 
 /// It names folders of stores, so it is part of the stored format.

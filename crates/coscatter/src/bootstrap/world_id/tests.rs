@@ -49,7 +49,7 @@ fn the_worlds_name_goes_before_the_jobs_and_the_command() {
     let name_with = |settings: &[(&str, &str)]| {
         let mut config = Config::default();
         settings.iter().for_each(|(name, value)| config.set(name, value).unwrap());
-        name(&config, None)
+        names(&config, None)
     };
     let (world, job) = ("COSCATTER_WORLD", "COSCATTER_JOB");
     assert_eq!(name_with(&[(world, "a"), (job, "b")]), name_with(&[(world, "a")]));
@@ -59,7 +59,7 @@ fn the_worlds_name_goes_before_the_jobs_and_the_command() {
 
     let mut interpreted = Config::default();
     interpreted.set_default_job("tide.py".into());
-    assert_eq!(name(&interpreted, None), name_with(&[]));
+    assert_eq!(names(&interpreted, None), name_with(&[]));
 }
 
 #[test]

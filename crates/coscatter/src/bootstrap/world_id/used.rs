@@ -28,7 +28,7 @@ pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: b
         Ok(())
     };
     match outcome {
-        Ok(()) => Ok(Some(script.is_some() || notes.has_any())),
+        Ok(()) => Ok(Some(script.is_some() || notes.count() > 0)),
         Err(Errno::EXIST) => {
             // If there is no inode for this, there is none for the next try's record either.
             let _ = refusal.create();
