@@ -1,13 +1,17 @@
 # By default, data left the seeds' tunnel
 
-**Found by** a test of starts and networks.
+**Found by** tests of starts and networks.
 
 **How it showed.** With the seeds in a VXLAN, 38 MB went over the network under it, and 2 kB through it.
 
-**Cause.** Every device of the Ethernet type was taken for a wire, and so was one that `/sys` did not show.
+**Cause.** Ranks took the fastest network unasked, unless the seeds' device looked like a tunnel.
 
-**Fix.** A rank offers other networks only if the seeds' device is known to be a wire: hardware, a veth, or a bond, bridge or VLAN of nothing else. This kernel has no bonds, so those are untested, as are VLANs.
+**What failed.** A better guess at what is a wire. IPsec by policy has no device, and a tunnel on a router or beyond a container's veth can't be seen at all.
 
-**Still open.** IPsec by policy has no device, and only root may list its policies: `test_known_issue_beside_an_ipsec_policy_it_listens_nowhere_else`. Nor can a rank see what lies beyond a container's veth, and a join from a communicator has no seeds to go by. Never leaving the seeds' network would close the first two, but would break the promise that ranks use the fastest. SECURITY.md asks for `COSCATTER_INTERFACE`.
+**Fix.** Ranks keep to the seeds' network, as in 0.1, and the guess is gone. `COSCATTER_INTERFACE=fastest` asks for the other way.
+A join from a communicator has no seeds of the user's. Rank 0 puts the seed where it has the most connections to the other machines, which after the first allgather are MPI's.
+With none, MPI's own data takes a fabric, and the fastest network is taken as before. A refusal there would have stopped every cluster with two networks.
 
-**Test.** `test_tunnels.py`. Its three tunnels fail on release 0.2.0.
+**Cost.** Where seeds are on a slow management network, as they often are under `srun`, rounds take that network until the setting is given.
+
+**Test.** `test_tunnels.py`.

@@ -1,6 +1,6 @@
 # Which network links take
 
-**Decision.** A rank announces up to four interfaces that are no worse than the one that routes to the seeds. Every rank computes the
+**Decision.** [If it is asked to](bug-traffic-leaves-tunnel.md), a rank announces up to four interfaces that are no worse than the one that routes to the seeds. Every rank computes the
 same choice from the roster: the subnet that all share, with no address twice, that is best on the host where it is worst. A link falls back by itself.
 
 | option | why, or why not |
@@ -20,9 +20,6 @@ Both are veths that report 10 Gbit/s, so the name decided. No real fabric was at
 A dial that is not answered there costs 1.25 s, once for each link. After a cut of both networks, whichever is being tried when it heals
 would win. So a link that opens on the seeds' network after both have failed is dialled once more.
 Otherwise a link that has fallen back stays there until a dial of it fails, even if the fast network is mended.
-
-**Tunnels.** If the seeds are reached by an interface that is neither Ethernet nor InfiniBand, as with WireGuard, nothing else is announced.
-IPsec can't be seen so, and needs `COSCATTER_INTERFACE`, as SECURITY.md has always asked.
 
 **Dialling at the join.** Each rank dials its connections for bulk to the next half of the hosts, eight at a time, so no two dials cross.
 The join does not wait for them, and a failure with no frame waiting is not reported.

@@ -1,4 +1,4 @@
-"""A rank whose seeds are on a protected network listens on no other, so no link can leave it."""
+"""Unless it is asked to, a rank listens only on the network of its seeds or its communicator, which may be protected."""
 
 import re
 import subprocess
@@ -12,12 +12,16 @@ VETH = "ip link add seeds type veth peer name far && ip link set far up"
 VXLAN = "type vxlan id 1 dstport 4789 dev ib0"
 
 
+def apart():
+    need("ip", "ss", "unshare")
+    words = ["unshare", "--user", "--map-root-user", "--net", "--mount"]
+    if subprocess.run([*words, "mount", "-t", "sysfs", "none", "/sys"]).returncode:
+        leave_out("needs user namespaces")
+    return words
+
+
 def addresses_listened_at(make_seeds_device):
     """In a network of its own, which has the fast `ib0` beside the device `seeds`."""
-    need("ip", "ss", "unshare")
-    apart = ["unshare", "--user", "--map-root-user", "--net", "--mount"]
-    if subprocess.run([*apart, "mount", "-t", "sysfs", "none", "/sys"]).returncode:
-        leave_out("needs user namespaces")
     script = f"""
         mount -t sysfs none /sys
         ip link add ib0 type veth peer name ib1
@@ -28,12 +32,15 @@ def addresses_listened_at(make_seeds_device):
         export COSCATTER_SIZE=1 COSCATTER_RANK=0 COSCATTER_SEEDS=198.18.0.1:7000 COSCATTER_DURABILITY=bare
         COSCATTER_KEY=a-key-of-this-test-that-is-long-enough exec "$0" -c "$1"
     """
-    said = run(*apart, "sh", "-ec", script, sys.executable, SHOW_LISTENERS)
+    said = run(*apart(), "sh", "-ec", script, sys.executable, SHOW_LISTENERS)
     return set(re.findall(r"(198\.18\.\d\.1):", said))
 
 
-def test_beside_a_wire_it_listens_on_a_faster_network_too():
-    assert addresses_listened_at(VETH) == {"198.18.0.1", "198.18.1.1"}
+def test_if_it_is_asked_to_it_listens_on_a_faster_network_too():
+    assert addresses_listened_at(f"{VETH}; export COSCATTER_INTERFACE=fastest") == {
+        "198.18.0.1",
+        "198.18.1.1",
+    }
 
 
 @pytest.mark.parametrize(
@@ -48,7 +55,48 @@ def test_beside_a_tunnel_of_the_ethernet_type_it_listens_nowhere_else(tunnel):
     assert addresses_listened_at(tunnel) == {"198.18.0.1"}
 
 
-@pytest.mark.xfail(strict=True, reason="IPsec by policy has no device, and only root may list the policies")
-def test_known_issue_beside_an_ipsec_policy_it_listens_nowhere_else():
+def test_beside_an_ipsec_policy_it_listens_nowhere_else():
     policy = "ip xfrm policy add dst 198.18.0.2 dir out tmpl proto esp mode transport"
     assert addresses_listened_at(f"{VETH} && {policy}") == {"198.18.0.1"}
+
+
+# Rank 0 makes a second machine, with a fast network and a tunnel over it. Their allgather takes the tunnel.
+COMMUNICATOR = """if True:
+    import ctypes, os, socket, subprocess, sys
+    rank = len(sys.argv) - 3
+    def sh(text): subprocess.run(["sh", "-ec", text], check=True)
+    if rank == 0:
+        line = ["unshare", "--net", sys.executable, "-c", sys.argv[1], *sys.argv[1:], "second"]
+        other = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        other.stdout.readline()
+        sh(f"ip link add ib0 type veth peer name ib0 netns {other.pid}")
+        listener = socket.create_server(("", 7000))
+    else:
+        print(flush=True), sys.stdin.read()
+    sh(f'''ip address add 198.18.1.{1 + rank}/24 dev ib0; ip link set lo up; ip link set ib0 up
+        ip link add vpn up type vxlan id 1 dstport 4789 remote 198.18.1.{2 - rank} dev ib0
+        ip address add 198.18.0.{1 + rank}/24 dev vpn''')
+    if rank == 0:
+        other.stdin.close()
+    link = socket.create_connection(("198.18.0.1", 7000)) if rank else listener.accept()[0]
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 3, ctypes.c_size_t)
+    def allgather(_, mine, both, size):
+        link.sendall(ctypes.string_at(mine, size))
+        ctypes.memmove(both + rank * size, mine, size)
+        ctypes.memmove(both + (1 - rank) * size, link.recv(size, socket.MSG_WAITALL), size)
+        return 0
+    library, world = ctypes.CDLL(sys.argv[2]), ctypes.c_void_p()
+    assert library.coscatter_join_allgather(None, rank, 2, allgather, None, ctypes.byref(world)) == 0
+    sh("ss -Hltn >&2")
+    assert library.coscatter_close(world) == 0
+    assert rank or other.wait() == 0
+"""
+
+
+@pytest.mark.parametrize("setting, network", [("", "0"), ("fastest", "1")])
+def test_ranks_that_join_from_a_communicator_keep_to_its_network(setting, network):
+    program = sys.executable, "-c", COMMUNICATOR, COMMUNICATOR, "libcoscatter.so"
+    folder = run("pkg-config", "--variable=libdir", "coscatter").strip()
+    said = run(*apart(), "env", f"COSCATTER_INTERFACE={setting}", f"LD_LIBRARY_PATH={folder}", *program)
+    assert set(re.findall(r"198\.18\.(\d)\.\d:", said)) == {network}

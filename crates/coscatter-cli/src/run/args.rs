@@ -48,7 +48,8 @@ pub struct Args {
     /// The ports on which ranks may listen [default: any]
     #[arg(long, value_name = "LOW-HIGH", help_heading = SEVERAL)]
     pub ports: Option<String>,
-    /// The interfaces to use, by name or address, with commas between [default: the fastest that all hosts share]
+    /// The interfaces to use, by name or address, with commas between, or `fastest` for the fastest that all hosts share
+    /// [default: the one that leads to the seeds]
     #[arg(long, help_heading = SEVERAL)]
     pub interface: Option<String>,
 

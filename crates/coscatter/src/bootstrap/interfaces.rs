@@ -1,6 +1,5 @@
 //! The network interfaces of this machine.
 
-use super::devices::Device;
 use crate::error::{Error, Result};
 use coscatter_base::networks::{Interface, Merit};
 use std::cmp::Reverse;
@@ -8,11 +7,23 @@ use std::net::IpAddr;
 
 /// How the names of InfiniBand, Slingshot, Omni-Path and Aries begin.
 const FABRICS: [&str; 4] = ["ib", "hsn", "opa", "ipogif"];
-/// The most that a rank listens on unasked. Each makes every roster longer.
-const MOST_UNASKED: usize = 4;
+/// As `COSCATTER_INTERFACE`, it lets links take the fastest network that all hosts share.
+// Off, since that may lead out of a tunnel or IPsec. It gains what that network has over the seeds'. Turn it on where all
+// networks are trusted, as on most clusters. See journal/bug-traffic-leaves-tunnel.md.
+const FASTEST: &str = "fastest";
+/// The most that a rank then listens on. Each makes every roster longer.
+const MOST_UNLISTED: usize = 4;
 
 fn list() -> Result<Vec<if_addrs::Interface>> {
     if_addrs::get_if_addrs().map_err(|error| Error::from_io("listing the network interfaces", error))
+}
+
+/// In Mbit/s. None if `/sys` is missing, or has another network namespace's device under that name.
+fn speed(interface: &if_addrs::Interface) -> Option<u32> {
+    let name = interface.name.split(':').next()?; // An address may have a label, such as `eth0:1`.
+    let number =
+        |file| std::fs::read_to_string(format!("/sys/class/net/{name}/{file}")).ok()?.trim().parse().ok();
+    number("speed").filter(|_| number("ifindex") == interface.index)
 }
 
 fn describe(found: &if_addrs::Interface) -> Interface {
@@ -21,7 +32,7 @@ fn describe(found: &if_addrs::Interface) -> Interface {
         if_addrs::IfAddr::V4(v4) => v4.prefixlen,
         if_addrs::IfAddr::V6(v6) => v6.prefixlen,
     };
-    let mbit = Device::of(found).and_then(|it| it.speed()).unwrap_or(0);
+    let mbit = speed(found).unwrap_or(0);
     let merit = Merit { is_listed: false, mbit, is_fabric };
     Interface { ip: found.ip(), prefix_bits, merit }
 }
@@ -35,20 +46,26 @@ pub(crate) fn outward() -> Result<Vec<Interface>> {
     Ok(found)
 }
 
-/// That of `ip`, and the best of those that are no worse. None unless `ip` is on a [wire](Device::is_wire).
-pub(crate) fn as_good_as(ip: IpAddr) -> Vec<Interface> {
-    if ip.is_loopback() {
-        return Vec::new();
+/// `COSCATTER_INTERFACE`, if it lists interfaces.
+pub(crate) fn list_in(setting: Option<&str>) -> Option<&str> {
+    setting.filter(|it| *it != FASTEST)
+}
+
+/// Where a rank at `ip` listens, if anywhere else. Unasked it does not: nothing shows whether its network is protected.
+pub(crate) fn offered(setting: Option<&str>, ip: IpAddr) -> Result<Vec<Interface>> {
+    match setting {
+        Some(FASTEST) => Ok(as_good_as(ip)),
+        Some(list) => listed(list, ip.is_ipv4()),
+        None => Ok(Vec::new()),
     }
-    let is_wire = |it| Device::of(it).is_some_and(|device| device.is_wire());
-    let here = list().unwrap_or_default();
-    if !here.iter().filter(|it| it.ip() == ip).all(is_wire) {
-        return Vec::new();
-    }
+}
+
+/// That of `ip`, and the best of those that are no worse. None for the loopback.
+fn as_good_as(ip: IpAddr) -> Vec<Interface> {
     let all = outward().unwrap_or_default();
     let Some(own) = all.iter().find(|it| it.ip == ip) else { return Vec::new() };
     let others = all.iter().filter(|it| it.merit >= own.merit && !own.is_on_link(it.ip));
-    [own].into_iter().chain(others).take(MOST_UNASKED).copied().collect()
+    [own].into_iter().chain(others).take(MOST_UNLISTED).copied().collect()
 }
 
 /// Those of `COSCATTER_INTERFACE`, in its order. There is at least one.

@@ -2,7 +2,6 @@
 
 pub(crate) mod allgather;
 pub(crate) mod config;
-mod devices;
 pub(crate) mod interfaces;
 pub(crate) mod key;
 mod launchers;

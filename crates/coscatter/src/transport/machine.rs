@@ -32,7 +32,7 @@ pub(super) fn io_error(doing: &str, error: &io::Error) -> Error {
 
 /// The address to listen on and to tell others: the first of `interface`, else the one that routes to the seeds.
 pub(super) fn choose_address(interface: Option<&str>, seeds: &[SocketAddr]) -> Result<IpAddr, Error> {
-    if let Some(interface) = interface {
+    if let Some(interface) = interfaces::list_in(interface) {
         return Ok(interfaces::listed(interface, seeds.first().is_none_or(SocketAddr::is_ipv4))?[0].ip);
     }
     let (near, far): (Vec<_>, Vec<_>) = seeds.iter().map(SocketAddr::ip).partition(IpAddr::is_loopback);

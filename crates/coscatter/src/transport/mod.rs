@@ -122,10 +122,7 @@ impl Net {
         } else {
             Listeners::bind(&context, ip, config.ports.clone(), (&config.seeds, config.held_seeds))?
         };
-        let interfaces = match config.interface.as_ref().filter(|_| !alone) {
-            Some(setting) => interfaces::listed(setting, ip.is_ipv4())?,
-            None => interfaces::as_good_as(ip),
-        };
+        let interfaces = interfaces::offered(config.interface.as_deref().filter(|_| !alone), ip)?;
         let networks = listeners.add_networks(&context, address, &interfaces, config.ports.as_ref())?;
         context.timeout = config.timeout;
         if config.job_config.size > 1 {

@@ -3,10 +3,12 @@
 //! Names may not resolve and there may be no default route, so neither is used. Nor is anything probed: a
 //! probe to the wrong network waits for a timeout. The ranks compare their interfaces instead.
 
+use super::connections::Connection;
 use crate::bootstrap::interfaces;
 use crate::error::{Error, Result};
 use coscatter_base::networks::Interface;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
 
@@ -25,6 +27,7 @@ pub(super) struct Machine {
 impl Machine {
     /// This rank's machine. With a list of interfaces, only its first is shown.
     pub fn here(interface: Option<&str>) -> Result<Machine> {
+        let interface = interfaces::list_in(interface);
         let (mut addresses, most) = match interface {
             Some(setting) => (interfaces::listed(setting, true)?, 1),
             None => (interfaces::outward()?, MAX_ADDRESSES),
@@ -39,18 +42,24 @@ impl Machine {
     }
 }
 
-/// The address for the seed, on the first machine: the fastest of those that fit best.
-pub(super) fn seed(machines: &[Machine]) -> Result<IpAddr> {
+/// The address for the seed, on the first machine. That with the most `connections` to the others goes first, since
+/// the user may have confined those to a protected network. Then comes the fastest of those that fit best.
+pub(super) fn seed(machines: &[Machine], connections: &[Connection]) -> Result<IpAddr> {
     let first = &machines[0];
     let others: Vec<&Machine> = machines[1..].iter().filter(|other| !other.shares_loopback(first)).collect();
     if others.is_empty() && first.loopback.is_some() {
         return Ok(Ipv4Addr::LOCALHOST.into());
     }
+    let is_to_other = |it: &&Connection| {
+        let has_peer = |machine: &Machine| machine.addresses.iter().any(|its| its.ip == it.peer);
+        !has_peer(first) && others.iter().copied().any(has_peer)
+    };
+    let used = Vec::from_iter(connections.iter().filter(is_to_other).map(|it| it.own));
     let misfit = |&ip: &IpAddr| {
         // A container bridge has the same address on every machine, and leads nowhere.
         let doubles = others.iter().filter(|other| other.addresses.iter().any(|its| its.ip == ip));
         let routed = others.iter().filter(|other| !other.addresses.iter().any(|its| its.is_on_link(ip)));
-        (doubles.count(), routed.count())
+        (Reverse(used.iter().filter(|own| **own == ip).count()), doubles.count(), routed.count())
     };
     let best = first.addresses.iter().map(|address| address.ip).min_by_key(misfit);
     best.ok_or_else(|| {
@@ -84,7 +93,7 @@ mod tests {
     }
 
     fn seed_of(machines: &[Machine]) -> String {
-        seed(machines).unwrap().to_string()
+        seed(machines, &[]).unwrap().to_string()
     }
 
     #[test]
@@ -113,6 +122,6 @@ mod tests {
 
     #[test]
     fn a_first_rank_that_others_cannot_reach_is_an_error() {
-        assert!(seed(&[machine("a", &[]), machine("b", &["10.1.0.2/16"])]).is_err());
+        assert!(seed(&[machine("a", &[]), machine("b", &["10.1.0.2/16"])], &[]).is_err());
     }
 }

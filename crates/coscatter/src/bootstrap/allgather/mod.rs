@@ -5,6 +5,7 @@
 
 mod addresses;
 mod agreement;
+mod connections;
 
 use crate::bootstrap::config::{Config, Durability};
 use crate::bootstrap::key::Key;
@@ -82,8 +83,11 @@ impl Config {
         }
         (config.is_introduced, config.unknown_place) = (true, None);
 
-        let reserved =
-            (rank == 0).then(|| reserve(addresses::seed(&machines)?, config.ports.clone())).transpose();
+        let reserved = (rank == 0).then(|| {
+            let used = if config.interface.is_none() { connections::of_this_process() } else { Vec::new() };
+            reserve(addresses::seed(&machines, &used)?, config.ports.clone())
+        });
+        let reserved = reserved.transpose();
         let invitation = reserved
             .as_ref()
             .map_err(Error::clone)

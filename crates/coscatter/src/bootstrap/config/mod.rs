@@ -57,7 +57,7 @@ pub struct Config {
     pub host: Option<String>,
     /// `COSCATTER_DOMAIN`: machines with one name may fail together, as a rack does, so copies leave it. Default: none.
     pub domain: Option<String>,
-    /// `COSCATTER_INTERFACE`: addresses or names of interfaces, with commas between. Default: the fastest that all hosts share.
+    /// `COSCATTER_INTERFACE`: addresses or names of interfaces, with commas between, or `fastest`. Default: the one that leads to the seeds.
     pub interface: Option<String>,
     /// `COSCATTER_PORTS`: the ports on which a rank may listen. Default: any.
     pub ports: Option<RangeInclusive<u16>>,
