@@ -10,4 +10,5 @@
 
 **Test.** `stores_keys_and_recordings_are_their_owners_under_a_umask_that_allows_nothing`.
 
-**What stays.** Under such a umask, a rank that enters a folder between another's `mkdir` and `chmod` is refused its join. Nothing is lost, and the next start works.
+**A race stayed at first.** A rank that entered a folder between another's `mkdir` and `chmod` was refused. It now finishes a folder of its user's that has no subfolder, and lacks just what its own umask takes:
+`a_rank_finishes_a_folder_that_another_is_making_under_a_umask_that_allows_nothing`.

@@ -110,3 +110,19 @@ fn stores_keys_and_recordings_are_their_owners_under_a_umask_that_allows_nothing
     let odd = "find home -type d ! -perm 700 -o -type f ! -perm 600";
     assert_eq!(machine.must(OWNER, &format!("test -s home/job/rank-0/job && {odd}")), "");
 }
+
+#[test]
+fn a_rank_finishes_a_folder_that_another_is_making_under_a_umask_that_allows_nothing() {
+    let Some(machine) = Machine::new() else { return };
+    machine.must(OWNER, "umask 777; mkdir scratch/job home/record");
+    assert!(!machine.run(OWNER, JOB).status.success(), "under another umask, that mode is meant");
+    machine.must(OWNER, &format!("umask 777; COSCATTER_RECORD=home/record {JOB} && ls home/record/*"));
+}
+
+#[test]
+fn a_store_can_be_made_in_a_folder_that_cannot_be_listed() {
+    let Some(machine) = Machine::new() else { return };
+    machine.must(0, "chmod 1733 scratch");
+    machine.must(OWNER, JOB);
+    machine.must(OWNER, &format!("TMPDIR=$PWD/scratch {}", JOB.replace("--store scratch/job", "")));
+}

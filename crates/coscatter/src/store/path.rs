@@ -4,6 +4,7 @@
 //! we write, and the owner of a folder can swap what is in it. Each step is taken from the open folder before it,
 //! so nothing can change between its check and its use.
 
+use crate::os::private::is_half_made;
 use crate::os::user::{self, OVERFLOW_USER};
 use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, mkdirat, openat, readlinkat};
@@ -79,7 +80,10 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
             rest.extend(backwards(Path::new(&OsString::from_vec(target.into_bytes()))));
             continue;
         }
-        if is_new && about.st_mode & 0o700 != 0o700 {
+        let is_folder = FileType::from_raw_mode(about.st_mode).is_dir();
+        let is_peers =
+            || makes && is_folder && is_mine(&about) && is_half_made(about.st_mode, about.st_nlink as _);
+        if about.st_mode & 0o700 != 0o700 && (is_new || is_peers()) {
             // The umask has taken the owner's rights. A descriptor that is only a path allows no `fchmod`.
             let mode = Mode::from_raw_mode(about.st_mode) | Mode::RWXU;
             rustix::fs::chmod(format!("/proc/thread-self/fd/{}", entry.as_raw_fd()), mode)?;
@@ -88,6 +92,10 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         if is_new || (makes && rest.len() < 2) {
             match reopen(&folder) {
                 Err(_) if !is_new => {}
+                // Its parent may be written and not listed, as with the mode 1733.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    rustix::fs::syncfs(reopen(&entry)?)?
+                }
                 parent => sync(&parent?).or_else(|error| if is_new { Err(error) } else { Ok(()) })?,
             }
         }
