@@ -11,3 +11,6 @@
 **Test.** `a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name`. Debian's MPICH cannot spawn, so that case was repeated with a stand-in for its proxy.
 
 **Cost.** One setting under those launchers.
+
+**A wrong guess.** Heterogeneous jobs of Slurm were refused too, for want of a common id. Under a real Slurm all tasks of a step have the same job and step, so they now need nothing:
+`test_the_steps_of_a_heterogeneous_job_need_no_settings`.

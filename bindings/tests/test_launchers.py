@@ -67,6 +67,12 @@ def test_a_program_without_mpi_starts_under_srun(shape):
     assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
 
 
+def test_the_steps_of_a_heterogeneous_job_need_no_settings():
+    steps = f"srun --het-group=1 {deposit()} && srun --het-group=0,1 {deposit()}"
+    output = on_slurm("salloc", "-N1", ":", "-N2", "sh", "-c", steps, nodes=3)
+    assert (ranks_heard(output), digests(output)) == ([0, 0, 1, 1, 2], [exact_digest()] * 2)
+
+
 def test_a_program_starts_under_torchrun():
     output = on_own_loopback(*torchrun("--nproc_per_node=2"), deposit())
     assert (ranks_heard(output), digests(output)) == ([0, 1], [exact_digest()])

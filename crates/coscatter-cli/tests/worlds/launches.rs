@@ -67,7 +67,6 @@ fn a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name() {
         &format!("{torch} TORCHELASTIC_RUN_ID=none LOCAL_WORLD_SIZE=1"),
         "PMI_RANK=$R PMI_SIZE=2",
         "PMI_RANK=$R PMI_SIZE=2 MPI_LOCALNRANKS=1 PMI_SPAWNED=1",
-        "SLURM_PROCID=$R SLURM_STEP_NUM_TASKS=2 SLURM_JOB_ID=$R SLURM_STEP_ID=0 SLURM_HET_SIZE=2",
     ] {
         let home = tempdir().unwrap();
         // A copy of the shell passes for the proxy of MPICH, which names all jobs that are not spawned.

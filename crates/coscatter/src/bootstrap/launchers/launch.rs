@@ -29,7 +29,7 @@ pub(crate) struct Launch {
     pub id: String,
     /// The variable that gave the rank.
     pub rank_variable: &'static str,
-    /// The id tells this launch from others, and all ranks have it. The parts of a heterogeneous job of Slurm each have their own.
+    /// The id tells this launch from others, and all ranks have it.
     pub is_named: bool,
     /// The scheduler's id for the job in which it runs.
     pub allocation: Option<String>,

@@ -72,7 +72,7 @@ impl Placement {
             let size = claim.size.as_ref().map_or(Ok(1), |size| size.number())?;
             placement.rank_and_size = Some((claim.rank.number()?, size));
             placement.launch = Some(Launch {
-                is_named: !(claim.id.is_empty() || claim.is_id_shared || variables.has("SLURM_HET_SIZE")),
+                is_named: !(claim.id.is_empty() || claim.is_id_shared),
                 id: claim.id,
                 rank_variable: claim.rank.name,
                 allocation: Enclosing::allocation(variables),
