@@ -1,6 +1,6 @@
 # A first start failed in a folder of the mode 1733
 
-**Found by** a test of the operator's tools.
+**Found by** the check of how stores are made.
 
 **How it showed.** The join failed with "permission denied". The second start worked.
 
