@@ -11,7 +11,7 @@ If no holder can give a better one, rounds go on, and the file is tried until it
 
 **Cost.** The block takes its room twice for a moment. If the disk refuses that, rounds fail as *disk*.
 
-**What remains.** A rank waits, and names the holder, while the last copy is unreadable and cannot be written again. Fetches are not served from memory.
+**What remains.** A rank waits, and names the holder, while the last copy is unreadable and cannot be written again, and [rounds fail](bug-unreadable-last-copy-hangs.md). Fetches are not served from memory.
 
 **Tests.** `an_empty_partner_gets_the_blocks_that_their_owner_has_only_in_memory_and_in_bad_files`,
 `two_unreadable_copies_are_both_kept_and_hold_up_neither_callers_nor_rounds`,

@@ -93,7 +93,7 @@ impl Results {
             has_surplus: false,
             reader: Reader::new(settings),
             replies: Replies::default(),
-            repair: Repair::default(),
+            repair: Repair::new(settings.timeout),
             checkpoints: Checkpoints::new(settings),
             shortage: Shortage::default(),
             extra_replicas: ExtraReplicas::default(),
@@ -262,13 +262,13 @@ impl Results {
         self.repair.is_put_off(&self.block_store)
     }
 
-    /// Whether the disk has refused a fetched block since [`take_refusal`](Results::take_refusal).
+    /// Whether this rank's disk, or the last holder's, has refused a fetched block since [`take_refusal`](Results::take_refusal).
     pub fn has_refusal(&self) -> bool {
         self.shortage.has_refusal()
     }
 
-    pub fn take_refusal(&mut self) -> Option<&str> {
-        self.shortage.take_refusal()
+    pub fn take_refusal(&mut self) -> Option<Fault> {
+        self.shortage.take_refusal(self.settings.rank)
     }
 
     /// Has damaged files and withheld blocks deleted once all kept blocks are durable again, or kept if they never will be.
@@ -479,6 +479,7 @@ impl Results {
             self.mend(mail);
         }
         debug_assert!(self.repair.wants_all_that_is_lacking(&self.commit_state, &self.block_store));
+        self.repair.unreadable_at.take().into_iter().for_each(|holder| self.shortage.unreadable(holder));
         let failing = self.repair.failing_holder().or(self.checkpoints.failing_holder());
         self.shortage.watch(mail.now, self.wanted(), self.lost(), failing);
         self.put_off_old_reads(mail);

@@ -41,6 +41,8 @@ const SHORTAGE_GAP: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Repair {
     me: Rank,
+    /// How long a holder may fail to read a block before rounds fail for it.
+    patience: Duration,
     /// This rank and its primaries, and the job's size. A bare job has none.
     owners: Vec<Rank>,
     size: usize,
@@ -60,6 +62,8 @@ pub(super) struct Repair {
     look_at: Option<Time>,
     /// The first and the last time in this shortage that there was no memory for a block of this rank's own.
     pub lacked_memory: Option<[Time; 2]>,
+    /// A holder that has just refused a block that this rank lacks, as it has for a whole timeout.
+    pub unreadable_at: Option<Rank>,
     /// Starts at a place of this incarnation's own: a holder may still be sending what a predecessor fetched.
     nonce: Nonce,
 }
@@ -74,6 +78,8 @@ struct Want {
     may_exist: bool,
     /// A holder that has the block and cannot read it.
     failing: Option<Rank>,
+    /// Since when it has given none of it.
+    failing_since: Option<Time>,
     /// When the first try failed.
     failed_at: Option<Time>,
     /// This rank's file gives errors, and no holder could give a better one. No wait would help, so rounds go on.
@@ -101,6 +107,10 @@ fn has_any_room() -> bool {
 }
 
 impl Repair {
+    pub fn new(patience: Duration) -> Repair {
+        Repair { patience, ..Repair::default() }
+    }
+
     pub fn restart(
         &mut self,
         me: Rank,
@@ -318,6 +328,11 @@ impl Repair {
             want.step = Step::ToFetch(holder);
         } else if want.may_exist || block_store.is_stored(id) {
             want.is_last = block_store.unreadable.contains(&id);
+            if !block_store.is_stored(id)
+                && want.failing_since.is_some_and(|since| now >= since + self.patience)
+            {
+                self.unreadable_at = want.failing;
+            }
             self.rest(now, id);
         } else {
             self.give_up(id);
@@ -406,6 +421,9 @@ impl Repair {
         let fetch = self.fetching.remove(&holder).expect("it has just ended");
         let want = self.wants.get_mut(&id).expect("a fetch ends with its want");
         want.step = Step::Ready;
+        if fetch.has_begun() && !matches!(end, End::Refused(Lack::Cannot)) {
+            want.failing_since = None;
+        }
         match end {
             End::Whole(block) => {
                 if fetch.builds() {
@@ -427,6 +445,7 @@ impl Repair {
                 (want.asked, want.may_exist) = (want.asked + 1, true)
             }
             End::Refused(Lack::Cannot) => {
+                want.failing_since.get_or_insert(now);
                 (want.asked, want.may_exist, want.failing) = (want.asked + 1, true, Some(holder))
             }
         }

@@ -1,6 +1,6 @@
 //! Tells the user while kept blocks have one copy too few, because this rank's disk lacks them.
 
-use coscatter_base::{Rank, Time};
+use coscatter_base::{Fault, Rank, Time};
 use std::time::Duration;
 
 const REMINDER_GAP: Duration = Duration::from_secs(60);
@@ -20,6 +20,8 @@ pub(super) struct Shortage {
     error: Option<String>,
     /// No round has been failed for that refusal yet.
     is_news: bool,
+    /// The same for this holder's failure to read a last copy.
+    unreadable_at: Option<Rank>,
     has_progress: bool,
     /// The records that have come since the disk last answered for a block, and the most of them that it has refused.
     records: u64,
@@ -33,8 +35,14 @@ impl Shortage {
         self.refused_records = self.refused_records.max(std::mem::take(&mut self.records));
     }
 
+    /// For a whole timeout, `holder` has failed to read a block that this rank lacks and no other gives.
+    pub fn unreadable(&mut self, holder: Rank) {
+        self.unreadable_at = Some(holder);
+    }
+
     /// The disk has taken a fetched block.
     pub fn stored(&mut self) {
+        self.unreadable_at = None;
         (self.records, self.refused_records, self.has_progress) = (0, 0, true);
     }
 
@@ -53,19 +61,26 @@ impl Shortage {
     }
 
     pub fn has_refusal(&self) -> bool {
-        self.is_news
+        self.is_news || self.unreadable_at.is_some()
     }
 
     /// Each refusal fails at most one round, so callers that retry at once don't spin.
-    pub fn take_refusal(&mut self) -> Option<&str> {
-        self.error.as_deref().filter(|_| std::mem::take(&mut self.is_news))
+    pub fn take_refusal(&mut self, me: Rank) -> Option<Fault> {
+        let own = self.error.as_deref().filter(|_| std::mem::take(&mut self.is_news));
+        let holders = self.unreadable_at.take().map(|rank| Fault::Disk {
+            rank,
+            error: format!(
+                "it cannot even read the last copy of a block, which rank {me} needs (its log names the file)"
+            ),
+        });
+        own.map(|error| Fault::Disk { rank: me, error: Fault::brief(error) }).or(holders)
     }
 
     /// Warns when a shortage begins, when its cause changes, and now and then while it lasts.
     pub fn watch(&mut self, now: Time, wanted: usize, lost: usize, failing: Option<Rank>) {
         let (cause, blocks) = match wanted {
             0 => {
-                (self.error, self.is_news) = (None, false);
+                (self.error, self.is_news, self.unreadable_at) = (None, false, None);
                 (Cause::NoHolder, lost)
             }
             _ if self.error.is_some() => (Cause::Disk, wanted),

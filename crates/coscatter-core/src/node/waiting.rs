@@ -83,8 +83,7 @@ impl Node {
             && self.current.as_ref().is_some_and(Current::is_uncalled)
             && is_called()
         {
-            let (rank, error) = (self.settings.rank, self.results.take_refusal().map(Fault::brief));
-            error.into_iter().for_each(|error| self.control.vote_no(Fault::Disk { rank, error }));
+            self.results.take_refusal().into_iter().for_each(|fault| self.control.vote_no(fault));
         }
     }
 

@@ -301,7 +301,7 @@ impl Job {
         }
     }
 
-    fn give(&mut self, pid: Pid, event: Event) {
+    pub fn give(&mut self, pid: Pid, event: Event) {
         if self.processes[pid].node.is_some() {
             self.processes[pid].inbox.push(event);
             self.wake(pid, Time::ZERO);

@@ -187,6 +187,9 @@ impl Results {
             let Asker::Restore(ticket) = asker else {
                 let (repair, mut means) = self.checkpoint_repair();
                 repair.failed(&mut means, now, id, failure);
+                if let (Failure::Unreadable(holder), false) = (failure, self.block_store.is_stored(id)) {
+                    self.shortage.unreadable(holder);
+                }
                 continue;
             };
             let reading = match failure {

@@ -294,7 +294,7 @@ fn a_block_that_the_disk_refuses_is_fetched_again_until_it_is_stored() {
     let (mut asker, copy) = after_a_refusal();
     for result in [Err("full".to_owned()), Ok(())] {
         assert!(!asker.results.has_caught_up() && asker.results.is_short_of_copies());
-        assert_eq!(asker.results.take_refusal(), Some("full"));
+        assert_eq!(asker.results.take_refusal(), Some(Fault::Disk { rank: Rank(0), error: "full".into() }));
         assert_eq!((asker.results.take_refusal().is_some(), asker.verdict()), (false, None));
         let [fetch] = asker.wait(false)[..] else { panic!("not one fetch") };
         asker.receive(fetch, true);

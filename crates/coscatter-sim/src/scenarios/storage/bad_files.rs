@@ -3,7 +3,8 @@
 use crate::agenda::Draw;
 use crate::disk::{Flaw, Health};
 use crate::scenarios::*;
-use coscatter_base::BlockId;
+use coscatter_base::{BlockId, DiskReply, Fault, Outcome};
+use coscatter_core::node::Event;
 
 const RANKS: [Rank; 3] = [Rank(0), Rank(1), Rank(2)];
 
@@ -136,6 +137,42 @@ fn an_empty_partner_gets_the_blocks_that_their_owner_has_only_in_memory_and_in_b
         owner.disk.flaws.extend(kept.iter().map(|&id| (id, flaw)));
         trial.recover_from(Rank(1), Fate::Empty)?;
         trial.recover_from(Rank(0), Fate::Empty)?;
+        trial.use_all_blocks(&RANKS, true)
+    })
+}
+
+#[test]
+fn rounds_fail_and_name_the_holder_while_a_last_copy_cannot_be_read_and_commit_once_it_can() -> Result<()> {
+    in_many_jobs(|trial, _| {
+        let owner = &mut trial.job.processes[0];
+        let commit_state = &owner.caller.commit_state;
+        // Only the last is in memory, from which a disk with room would get it again.
+        let checkpoint = commit_state.checkpoint().map(|it| it.block(Rank(0)));
+        let [pinned, kept] = [commit_state.pinned().next(), commit_state.kept().last()]
+            .map(|it| it.map(|it| it.block(Rank(0))));
+        let (id, health) = trial.job.agenda.rng.pick(&[
+            (checkpoint, Health::Sound),
+            (pinned, Health::Sound),
+            (kept, Health::Full),
+        ]);
+        let id = id.context("there is no such block")?;
+        owner.disk.health = health;
+        owner.disk.flaws.insert(id, Flaw::ReadError);
+        trial.job.judge.bad_disks.insert(Rank(0));
+        trial.job.kill(1);
+        restart(&mut trial.job, 1, Fate::Empty, false);
+        trial.pass_time(ms(3000))?;
+        let names_holder = |job: &Job| {
+            let heard = &job.processes[2].caller.commit_state;
+            matches!(heard.outcome(heard.decided()), Some(Outcome::Failed(Fault::Disk { rank: Rank(0), .. })))
+        };
+        trial.call();
+        trial.until("the failure", names_holder)?;
+        trial.job.processes[0].disk.flaws.clear();
+        trial.job.processes[0].disk.health = Health::Sound;
+        trial.job.give(0, Event::Disk(DiskReply::Readable(id)));
+        trial.await_join(trial.job.newest(Rank(1)));
+        trial.commit_next()?;
         trial.use_all_blocks(&RANKS, true)
     })
 }
