@@ -3,6 +3,7 @@
 mod causes;
 mod checkpoints;
 mod notices;
+mod opens;
 mod pools;
 mod restart;
 mod store;
@@ -87,6 +88,7 @@ impl MemberInfos for Vec<Process> {
 }
 
 pub struct Job {
+    opens: BTreeMap<(Pid, coscatter_core::node::Ticket), opens::Opening>,
     pub scenario: Rc<Scenario>,
     pub habits: Habits,
     pub agenda: Agenda,
@@ -142,6 +144,7 @@ impl Job {
             may_resize: false,
             declared: None,
             declares_every_loss: false,
+            opens: BTreeMap::new(),
             reserve_seeds: BTreeMap::new(),
             traffic: None,
             store_of_another_run: None,
@@ -319,6 +322,9 @@ impl Job {
     /// Passes on what a caller has asked for.
     pub fn submit(&mut self, pid: Pid) {
         for request in std::mem::take(&mut self.processes[pid].caller.requests) {
+            if let coscatter_core::node::Request::Open(ticket, round) = request {
+                self.note_open(pid, ticket, round);
+            }
             self.give(pid, Event::Request(request));
         }
     }

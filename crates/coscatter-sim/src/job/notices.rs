@@ -16,6 +16,9 @@ impl Job {
         self.say(1 + u8::from(matches!(notice, Notice::CatchingUp)), || {
             format!("{} {}", self.name(pid), summarise(&notice))
         });
+        if let Notice::Answer(ticket, answer) = &notice {
+            self.check_open(pid, *ticket, answer)?;
+        }
         let (process, now) = (&mut self.processes[pid], self.agenda.now);
         match notice {
             Notice::Roster(roster) => {
