@@ -10,6 +10,8 @@
 
 **Test.** `test_a_crowded_front_does_not_make_a_sparse_block_dense`, which finds 2,105 MiB on release 0.2.0. The test that asserted the guess now asserts the rule.
 
-**Cost.** A dense block that finds no spare array moves a sixteenth of itself in one turn, and not a 128th. [That once took](catching-up.md) 390 ms for 3 GB, and was not timed again.
+**Cost.** At first, a dense block that found no spare array moved a sixteenth of itself in one turn, which [once took](catching-up.md) 390 ms for 3 GB.
+A second reading of the changed test found that nothing guarded against that any more. Each insert now moves at most 2^19 values (`block/moving.rs`), so up to a fourteenth of a block is packed first.
+That was not timed. The test is `a_block_becomes_dense_without_one_long_move_and_has_its_values_wherever_it_ends`.
 
 **What stays.** A block with a thick span still takes the spare array of an expired dense result, which the rank holds anyway.

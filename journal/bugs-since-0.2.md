@@ -24,7 +24,6 @@ A second reading of the changed tests found these. They have yet to be made as s
 - The simulator's umpire accepts a stop for missing stores whenever any owner may have lost a block. Neither it nor the chaos test checks which ranks are named.
 - Its judges of [spinning](bug-checkpoints-called-spinning.md) and [stuck](bug-long-fetch-called-stuck.md) jobs allow more, within bounds.
 - Three tests are narrower: that of a grid's doubt, that of a crash in a second world, which has one rank, and those of restarts, whose worlds have names.
-  That of a dense block no longer guards against one long move.
 
 ## The bugs
 

@@ -285,6 +285,11 @@ impl Block {
     /// Moves the packed values into `dense`, which becomes the block's. Only one thread may be here.
     pub(super) fn unpack<T: Element>(&self, mut dense: Dense) -> &Dense {
         self.spread_into(dense.values_mut::<T>(), false);
+        self.adopt(dense)
+    }
+
+    /// Makes `dense` the block's. It has the values of every span.
+    pub(super) fn adopt(&self, dense: Dense) -> &Dense {
         let dense = self.dense.set(dense);
         self.give_up_packed_if_dense();
         dense
@@ -314,16 +319,23 @@ impl Block {
 
     /// Writes the set values to their places in `all`.
     pub(super) fn spread_into<T: Element>(&self, all: &mut [T], passes_cache: bool) {
-        for (&start, &span) in &self.spans {
-            let out = &mut all[start as usize..];
-            self.view(start, span, |view| match view {
-                View::Thick(_, values) if passes_cache => {
-                    write_past_cache(&mut out[..values.len()], |at| values[at])
-                }
-                View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
-                View::Thin(slots, values) => slots.iter().for_each(|(nth, slot)| out[slot] = values.get(nth)),
-            });
-        }
+        self.spans.iter().for_each(|(&start, &span)| self.spread_span((start, span), all, passes_cache));
+    }
+
+    pub(super) fn spread_span<T: Element>(
+        &self,
+        (start, span): (u64, Span),
+        all: &mut [T],
+        passes_cache: bool,
+    ) {
+        let out = &mut all[start as usize..];
+        self.view(start, span, |view| match view {
+            View::Thick(_, values) if passes_cache => {
+                write_past_cache(&mut out[..values.len()], |at| values[at])
+            }
+            View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
+            View::Thin(slots, values) => slots.iter().for_each(|(nth, slot)| out[slot] = values.get(nth)),
+        });
     }
 
     /// Visits the ranges between the set values.
@@ -348,8 +360,10 @@ impl Block {
 impl Drop for Block {
     fn drop(&mut self) {
         self.leave_recycler();
+        self.abandon_move();
         if let Some(Dense { words, pages: Pages::Huge, .. }) = self.dense.take() {
-            self.give_up_array(words);
+            let bits = std::mem::take(&mut self.bits);
+            self.give_up_array(words, bits);
         }
         self.give_up_packed();
     }

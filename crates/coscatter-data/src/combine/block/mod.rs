@@ -14,6 +14,7 @@
 mod copy;
 mod dense;
 mod merge;
+mod moving;
 mod read;
 mod recycler;
 
@@ -29,7 +30,7 @@ use coscatter_os::Allowance;
 use coscatter_os::cpu::at_full_speed;
 use coscatter_os::fork::{ProcessLock, SetOnce};
 use coscatter_os::memory::{Buffer, Freed};
-use dense::{Dense, Pages};
+use dense::Dense;
 use recycler::WeakRecycler;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -102,6 +103,7 @@ pub struct Block {
     /// its holder may be gone.
     packed: RwLock<Packed>,
     dense: SetOnce<Dense>,
+    moving: Option<Box<moving::Move>>,
     /// Held by the one thread that makes the dense slice.
     densifying: ProcessLock,
     /// How many copies have its few values in pages of their own.
@@ -147,6 +149,7 @@ impl Block {
             bits: Vec::new(),
             packed: RwLock::default(),
             dense: SetOnce::default(),
+            moving: None,
             densifying: ProcessLock::default(),
             sparse_copies: AtomicU32::new(0),
             serial: MADE.fetch_add(1, Relaxed),
@@ -208,6 +211,7 @@ impl Block {
             })?;
             (slots, words) = (&slots[count..], &words[count..]);
         }
+        self.end_insert();
         Ok(())
     }
 
@@ -251,7 +255,14 @@ impl Block {
         });
         write(values, bits);
         bits[bits.len() - 1] &= u64::MAX >> (width.wrapping_neg() % 64);
+        self.end_insert();
         Ok(())
+    }
+
+    fn end_insert(&mut self) {
+        if self.moving.is_some() && self.is_covered() {
+            self.abandon_move();
+        }
     }
 
     /// Records a range, unless it overlaps another or the block's end.
@@ -275,7 +286,7 @@ impl Block {
     fn add_far<T: Element>(&mut self, offset: u64, places: &[u64], words: &[u64]) -> Result<(), BlockError> {
         let count = places.len();
         if self.outgrows_packing(count) {
-            self.move_to_dense::<T>();
+            self.move_to_dense::<T>(count);
         }
         if self.far.last().is_none_or(|(page, used)| used + 2 * count > page.len()) {
             let len = self.far_values.next_power_of_two().clamp(2 * count, MOST_FAR_WORDS);
@@ -291,9 +302,9 @@ impl Block {
         if let Some(all) = self.dense.get_mut().map(Dense::values_mut) {
             places.iter().zip(values).for_each(|(place, value)| all[(offset + place) as usize] = *value);
         }
-        self.spans
-            .insert(offset + places[0], Span::Thin { first: *used, count: count as u16, far: far as u32 });
+        let span = Span::Thin { first: *used, count: count as u16, far: far as u32 };
         (*used, self.far_values) = (*used + 2 * count, self.far_values + count);
+        self.add_span(offset + places[0], span);
         Ok(())
     }
 
@@ -305,7 +316,7 @@ impl Block {
     ) -> Result<(), BlockError> {
         let (first, count, slots) = (self.slots.len(), words.len(), slots.iter().map(|&slot| slot as u16));
         if self.outgrows_packing(count) {
-            self.move_to_dense::<T>();
+            self.move_to_dense::<T>(count);
         }
         reserve(&mut self.slots, count)?;
         let entries = slots.clone().zip(words).map(|(place, &word)| (place as usize, T::from_word(word)));
@@ -318,7 +329,7 @@ impl Block {
             values.iter_mut().zip(entries).for_each(|(place, (_, value))| *place = value);
         }
         self.slots.extend(slots);
-        self.spans.insert(start, Span::Thin { first, count: count as u16, far: u32::MAX });
+        self.add_span(start, Span::Thin { first, count: count as u16, far: u32::MAX });
         Ok(())
     }
 
@@ -330,7 +341,7 @@ impl Block {
     ) -> Result<(&mut [T], &mut [u64]), BlockError> {
         // A spare array is resident already, so packing would save nothing.
         if self.dense.get().is_none() && (self.outgrows_packing(width) || self.has_spare_array()) {
-            self.move_to_dense::<T>();
+            self.move_to_dense::<T>(width);
         }
         let (first, words) = (self.bits.len(), width.div_ceil(64));
         reserve(&mut self.bits, words)?;
@@ -342,7 +353,9 @@ impl Block {
             }
         };
         self.bits.resize(first + words, 0);
-        self.spans.insert(start, Span::Thick { first, width: width as u32 });
+        let span = Span::Thick { first, width: width as u32 };
+        self.spans.insert(start, span);
+        self.moving.iter_mut().for_each(|moving| moving.add(start, span));
         Ok((values, &mut self.bits[first..]))
     }
 
@@ -362,17 +375,7 @@ impl Block {
 
     fn outgrows_packing(&self, more: usize) -> bool {
         let values = self.packed_values() + more;
-        self.dense.get().is_none() && values as u64 > self.len / PACKED_RATIO
-    }
-
-    /// If there is no memory for the dense array, the values stay packed.
-    fn move_to_dense<T: Element>(&mut self) {
-        let Some((dense, mut bits)) = self.allocate(Pages::Huge) else { return };
-        self.unpack::<T>(dense);
-        if bits.capacity() > self.bits.capacity() {
-            bits.clone_from(&self.bits);
-            self.bits = bits;
-        }
+        self.dense.get().is_none() && (self.moving.is_some() || values as u64 > self.len / PACKED_RATIO)
     }
 }
 

@@ -174,8 +174,7 @@ impl Block {
         None
     }
 
-    pub(super) fn give_up_array(&mut self, words: Buffer<u64>) {
-        let mut bits = std::mem::take(&mut self.bits);
+    pub(super) fn give_up_array(&self, words: Buffer<u64>, mut bits: Vec<u64>) {
         bits.clear();
         self.recycler.with(|spares| {
             let (words, bits) = match spares.of(self).filter(|_| words.is_reusable()) {
