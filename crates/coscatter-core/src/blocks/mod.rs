@@ -69,7 +69,7 @@ pub(crate) struct Results {
     shortage: Shortage,
     extra_replicas: ExtraReplicas,
     durability_check: DurabilityCheck,
-    rereading: Rereading,
+    rereading: Box<Rereading>,
     /// This rank has caught up only once its files have been read since then.
     sound_since: Time,
     loads: Loads,
@@ -98,7 +98,7 @@ impl Results {
             shortage: Shortage::default(),
             extra_replicas: ExtraReplicas::default(),
             durability_check: DurabilityCheck::default(),
-            rereading: Rereading::default(),
+            rereading: Box::default(),
             sound_since: Time::ZERO,
             loads,
             paging: Box::default(),
@@ -117,8 +117,7 @@ impl Results {
         self.block_store.prune(&commit_state, true);
         // A recovery must leave two sound copies. For this process's first, its store was read as it opened.
         if self.holders.is_some() {
-            self.sound_since = mail.now;
-            self.reread(mail.now);
+            self.sound_since = self.reread_for_epoch(mail.now);
         }
         self.note_surplus(&commit_state);
         self.repair.restart(mail.me, &holders, &commit_state, &mut self.block_store);
@@ -151,6 +150,7 @@ impl Results {
         self.repair.reconcile(&commit_state, &mut self.block_store);
         self.commit_state = commit_state;
         self.note_checkpoint();
+        self.note_absence();
     }
 
     fn note_surplus(&mut self, commit_state: &CommitState) {
@@ -474,6 +474,7 @@ impl Results {
     /// Runs what is due, and a quantum of decoding and of freeing. True if there is more to do at once.
     pub fn work(&mut self, mail: &mut Mail, is_in_round: bool) -> bool {
         self.reader.tick(mail);
+        self.reread_ahead(mail.now);
         let has_changed = std::mem::replace(&mut self.repair.is_in_round, is_in_round) != is_in_round;
         if self.repair.tick(mail.now, &self.block_store) || (has_changed && self.wanted() > 0) {
             self.mend(mail);

@@ -4,6 +4,7 @@ mod bad_copies;
 mod grown;
 mod large;
 mod poor_links;
+mod rereading;
 mod scarce;
 
 use super::*;
@@ -239,7 +240,7 @@ fn a_holder_that_dies_holds_up_no_other_and_its_successor_is_asked_for_the_rest(
     assert_eq!((asker.results.block_store.stored().count(), asker.results.has_caught_up()), (12, false));
     let (holders, commit_state) = (asker.results.holders.take().unwrap(), asker.results.commit_state.clone());
     asker.results.start(&mut asker.mail, holders, commit_state);
-    asker.results.end_rereading();
+    asker.results.end_rereading(asker.mail.now);
     asker.receive(stale, false);
     let open = asker.fetches();
     asker.serve_all(open);
@@ -268,7 +269,7 @@ fn a_new_epoch_waits_for_the_syncs_under_way_and_fetches_again_only_what_failed(
     let [own, copy] = asker.seals()[..] else { panic!("not two seals") };
     let (holders, commit_state) = (asker.results.holders.take().unwrap(), asker.results.commit_state.clone());
     asker.results.start(&mut asker.mail, holders, commit_state);
-    asker.results.end_rereading();
+    asker.results.end_rereading(asker.mail.now);
     asker.sync(own);
     assert!(asker.fetches().is_empty() && !asker.results.has_caught_up());
     asker.results.sealed(&mut asker.mail, copy, &Err("full".to_owned()));
