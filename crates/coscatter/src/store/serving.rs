@@ -16,7 +16,7 @@ use coscatter_os::growing_a_file;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,8 @@ struct Shared {
     store: Mutex<Option<Store>>,
     backlog: Backlog,
     batch_bytes: AtomicUsize,
+    /// When the thread took its present order, unless it waits for one.
+    busy_since: Mutex<Option<Instant>>,
     report: Box<dyn Fn(Result<DiskReply>) + Send + Sync>,
 }
 
@@ -64,6 +66,7 @@ impl Store {
             store: Some(self).into(),
             backlog: Backlog::default(),
             batch_bytes: BATCH_BYTES.into(),
+            busy_since: None.into(),
             report: Box::new(report),
         });
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
@@ -82,14 +85,20 @@ impl Store {
 }
 
 impl Shared {
+    fn busy_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.busy_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn run(&self, inbox: &Receiver<Order>) -> Result<()> {
         let (reserve, mut patrolled) = (Reserve::default(), Instant::now());
         let mut gap = SCRUB_GAP;
         loop {
+            *self.busy_since() = None;
             let order = match inbox.recv_timeout(gap.saturating_sub(patrolled.elapsed())) {
                 Err(RecvTimeoutError::Timeout) => Order::Work,
                 order => order.unwrap_or(Order::Stop),
             };
+            *self.busy_since() = Some(Instant::now());
             let Some(store) = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner) else {
                 return Ok(());
             };
@@ -173,13 +182,14 @@ impl Serving {
         self.close_after(|| {});
     }
 
-    /// Like dropping it, but once `has_given_up` it waits only for `patience`. A thread that is left behind finishes
-    /// its work when the disk answers, and keeps the lock until then.
+    /// Like dropping it, but once `has_given_up` the disk has only `patience`, less the time for which it has hung already.
+    /// A thread that is left behind finishes its work when the disk answers, and keeps the lock until then.
     pub fn stop(mut self, has_given_up: impl Fn() -> bool, patience: Duration) {
         let _ = self.orders.send(Order::Stop);
         let runs_after = |time| self.running.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
         while !has_given_up() && runs_after(Duration::from_millis(50)) {}
-        if runs_after(patience) {
+        let hung_for = self.shared.busy_since().map_or(Duration::ZERO, |since| since.elapsed());
+        if runs_after(patience.saturating_sub(hung_for)) {
             tracing::warn!("the store's disk does not answer, and is not waited for any longer");
             self.thread = None;
         }
@@ -193,4 +203,17 @@ impl Drop for Serving {
             let _ = thread.join();
         }
     }
+}
+
+#[test]
+fn a_disk_that_has_hung_for_long_is_not_waited_for_again() {
+    const PATIENCE: Duration = Duration::from_secs(60);
+    let (folder, (hangs, has_hung), (answer, answered)) =
+        (tempfile::tempdir().unwrap(), channel(), channel());
+    let serving = super::tests::open(folder.path()).0.serve(drop).unwrap();
+    serving.close_after(move || _ = (hangs.send(()), answered.recv_timeout(PATIENCE / 2)));
+    has_hung.recv().unwrap();
+    *serving.shared.busy_since().as_mut().unwrap() -= PATIENCE;
+    serving.stop(|| true, PATIENCE);
+    assert!(answer.send(()).is_ok(), "the disk was outwaited");
 }
