@@ -12,4 +12,4 @@ Only a long read still loads a whole block, and only if the job has at most doub
 **Cost.** The first read of a file scans it up to the cells that it wants. If the job has more than doubled, a long read in random order scans the file once for every few requests, of up to 16,384 values each.
 Sizes are judged by the numbers of ranks, as if the old layout had been even.
 
-**Tests.** `blocks/tests/grown.rs`, and `test_a_job_that_has_grown_does_not_load_a_block_for_each_read`, which was the expected failure.
+**Tests.** `blocks/tests/grown.rs`, `end_to_end/grown.rs`, and `test_a_job_that_has_grown_does_not_load_a_block_for_each_read`, which was the expected failure.

@@ -18,6 +18,7 @@ mod formats;
 mod fresh_pages;
 mod gathers;
 mod grids;
+mod grown;
 mod halos;
 mod housekeeping;
 mod hung_disks;

@@ -1,0 +1,45 @@
+//! A job that has more than doubled answers reads of its old rounds from their files.
+
+use crate::harness::threads::job_with;
+use coscatter::{Config, Layout, Max, Round};
+use std::collections::HashSet;
+
+const WRITES: u64 = 200_000;
+/// How far apart the written cells are in each round: dense, thick, thin and far.
+const GAPS: [u64; 4] = [1, 3, 1000, 1 << 30];
+
+#[test]
+fn reads_of_dense_and_sparse_rounds_of_one_rank_give_their_values_and_the_fill_on_five() {
+    let root = tempfile::tempdir().unwrap();
+    let written = |gap: u64| Vec::from_iter((0..WRITES).map(|nth| nth * gap));
+    let values = |cell: u64| [(cell % 9973) as f32, -((cell % 7919) as f32)];
+    let layout = |gap: u64, ranks| Layout::blocks(WRITES * gap, ranks).with_components(2);
+    job_with(
+        &[1],
+        |config: &mut Config| config.store = Some(root.path().into()),
+        |world| {
+            for (gap, cells) in GAPS.map(|gap| (gap, written(gap))) {
+                let all = Vec::from_iter(cells.iter().copied().flat_map(values));
+                world.scatter(&layout(gap, 1), Max, &cells, &all).unwrap();
+            }
+        },
+    );
+    let resizing = |config: &mut Config| (config.store, config.resize) = (Some(root.path().into()), true);
+    job_with(&[5], resizing, |world| {
+        let random = |nth: u64| coscatter_base::mix(5 * nth + world.rank() as u64);
+        for (round, gap) in (1..).map(Round).zip(GAPS) {
+            let (result, touched) =
+                (world.open::<f32>(round, &layout(gap, 5)).unwrap(), HashSet::<u64>::from_iter(written(gap)));
+            for count in [1, 40, 20_000] {
+                let cells =
+                    Vec::from_iter((0..count).map(|nth| random(nth) % WRITES * gap + nth % gap.min(2)));
+                let expected =
+                    |cell: &u64| if touched.contains(cell) { values(*cell) } else { [f32::NEG_INFINITY; 2] };
+                assert!(
+                    result.read(&cells).unwrap().into_iter().eq(cells.iter().flat_map(expected)),
+                    "{count} of round {round}"
+                );
+            }
+        }
+    });
+}
