@@ -16,7 +16,7 @@
 
 ## The last three seconds
 
-The 3 s now count from when the disk began its present work. So one that has hung for that long no longer holds a join, a close or a drop: `a_disk_that_has_hung_for_long_is_not_waited_for_again`.
+The 3 s now count from when the disk began its present work. So one that has hung for that long no longer holds a join, a close or a drop: `a_disk_that_has_hung_for_long_is_not_waited_for_again`, which was not run without the fix.
 
 **Still open.** A disk that hangs less than 3 s before a deadline gets the rest of them, and [the logs](bug-29-blocked-stderr.md) 1 s. The waits could be cut to the time that is left, and that was not done.
 A sound disk needs a moment too: a `close` that is decided just before its deadline would return before its temporary store is gone, and if the program exits then,

@@ -9,3 +9,6 @@
 **Fix.** A process that no epoch has admitted answers that it is busy, so the block stays wanted.
 
 **Test.** `a_process_that_no_epoch_has_admitted_rules_out_no_block` holds that answer, and fails without the fix. The case on real processes lost blocks in 4 of 6 runs of 40 s before, and in none of 6 after.
+
+**A second reading** found no other way for such a process to deny a block: fetches, restores and reads all ask `lack`. Nor can its *busy* stall a declared loss, since no recovery waits for a repair, and each epoch asks afresh.
+A refusal names no epoch, though. So a rank that has missed an epoch still believes a holder that this epoch has admitted, until it joins one itself. No loss was found from that, and no test was written for it.

@@ -11,3 +11,4 @@
 **Test.** `a_caller_gets_the_copy_however_long_a_full_disk_has_refused_its_repair`, which fails without the fix.
 
 **Why the simulator missed it.** It excused such an `open` if one copy might be spoiled. Now the `open` must also have tried for three timeouts, and no holder may have been in reach with a sound copy (`job/opens.rs`).
+A planted early refusal now fails two scenes that had that excuse.
