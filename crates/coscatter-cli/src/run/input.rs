@@ -10,7 +10,6 @@ use rustix::fs::{FileType, SeekFrom, fstat, seek};
 use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{PIPE_BUF, SpliceFlags, fcntl_setpipe_size, tee};
-use rustix::process::{Signal, getpid, kill_process};
 use rustix::stdio::stdin;
 use std::fs::File;
 use std::io::{self, Write};
@@ -181,11 +180,11 @@ impl Feeder {
         None
     }
 
-    /// Leaves the rank waiting for the rest of its input until it has been ended.
+    /// Leaves the rank waiting for the rest of its input until it has been killed.
     fn end_job(&mut self, error: &io::Error) -> Option<()> {
         let _ =
             writeln!(io::stderr(), "coscatter: cannot give rank 0 its input again, so the job ends: {error}");
-        let _ = kill_process(getpid(), Signal::TERM);
+        let _ = signal_hook::low_level::raise(super::process::HURRY);
         self.next = self.inbox.recv().ok();
         None
     }
