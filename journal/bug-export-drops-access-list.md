@@ -8,4 +8,6 @@
 
 **Fix.** The new file takes the old one's list, or loses the one that its folder gave it.
 
+**The fix broke** exports in a user namespace, which refuses a list with unmapped ids. Its recheck found that. Now the two lists are compared afterwards, and if they differ, the group and the list get no rights.
+
 **Test.** `test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none`, which fails without the fix.

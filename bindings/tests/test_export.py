@@ -157,8 +157,8 @@ def test_a_file_that_is_replaced_keeps_its_permissions(job, tmp_path, mode):
     assert is_same(out, job / "2.npy") and out.stat().st_mode & 0o777 == mode
 
 
-@pytest.mark.parametrize("kind", ["access", "default"])
-def test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none(job, tmp_path, kind):
+@pytest.mark.parametrize("kind, is_contained", [("access", False), ("default", False), ("default", True)])
+def test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none(job, tmp_path, kind, is_contained):
     out = tmp_path / "out.npy"
     out.touch(0o640)
     # The owner may write, the user 5000 may read, and the group and others may do nothing.
@@ -169,8 +169,11 @@ def test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none(job, tmp_p
     def access():
         return out.stat().st_mode, {name: os.getxattr(out, name) for name in os.listxattr(out)}
 
-    before = access()
-    export([job / "store"], 2, out)
+    if is_contained:
+        out.unlink()
+        out.touch()
+    before, contained = access(), ["unshare", "--map-root-user"] * is_contained
+    run(*contained, "coscatter", "export", f"--store={job}/store", "--tag=2", out)
     assert is_same(out, job / "2.npy") and access() == before
 
 

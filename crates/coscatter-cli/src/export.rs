@@ -2,14 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use coscatter::{Export, Layout, Order};
+use rustix::buffer::spare_capacity;
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr, syncfs};
-use rustix::io::Errno;
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
+use tempfile::NamedTempFile;
 
 const ACCESS_LIST: &str = "system.posix_acl_access";
 const UPGRADED: &str = "A grid that an earlier release has stored";
@@ -46,21 +47,27 @@ fn parse_box(text: &str) -> Result<Box<[Range<u64>]>> {
     text.split(',').map(range).collect()
 }
 
-/// Lets those use `file` who could use the `replaced` one at `target`. If its group cannot be kept, ours gets no rights.
-fn take_access(file: &File, target: &Path, replaced: &Metadata) -> io::Result<()> {
-    let group = Some(replaced.gid());
+fn access_list(path: &Path) -> Option<Vec<u8>> {
+    let mut list = Vec::with_capacity(1 << 16);
+    getxattr(path, ACCESS_LIST, spare_capacity(&mut list)).ok().map(|_| list)
+}
+
+/// Lets those use `file` who could use the `replaced` one at `target`. If its group or its access list cannot be kept,
+/// ours get no rights.
+fn take_access(file: &NamedTempFile, target: &Path, replaced: &Metadata) -> io::Result<()> {
+    let (group, list) = (Some(replaced.gid()), access_list(target));
     let has_group = fchown(file, Some(replaced.uid()), group).or_else(|_| fchown(file, None, group)).is_ok();
-    // Beside a list, the group's bits are only a mask. The new file may have the folder's default list.
-    let mut list = vec![0; 1 << 16];
-    let copied = match getxattr(target, ACCESS_LIST, &mut list[..]) {
-        Ok(length) => fsetxattr(file, ACCESS_LIST, &list[..length], XattrFlags::empty()),
-        Err(Errno::NODATA) => fremovexattr(file, ACCESS_LIST),
-        Err(error) => Err(error),
-    };
-    if !matches!(copied, Err(Errno::NODATA | Errno::OPNOTSUPP)) {
-        copied?;
+    // Beside a list, the group's bits are its mask.
+    let allow = |bits: u32| file.as_file().set_permissions(Permissions::from_mode(replaced.mode() & bits));
+    if has_group {
+        // A user namespace refuses a list with ids that it lacks, but the folder may have given the same one.
+        let _ = match &list {
+            Some(list) => fsetxattr(file, ACCESS_LIST, list, XattrFlags::empty()),
+            None => fremovexattr(file, ACCESS_LIST),
+        };
+        allow(0o777)?;
     }
-    file.set_permissions(Permissions::from_mode(replaced.mode() & if has_group { 0o777 } else { 0o707 }))
+    if has_group && access_list(file.path()) == list { Ok(()) } else { allow(0o707) }
 }
 
 pub fn write(args: &Args) -> Result<ExitCode> {
@@ -81,7 +88,7 @@ pub fn write(args: &Args) -> Result<ExitCode> {
         builder.tempfile_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
     export.write_npy(file.as_file())?;
     let finish = || {
-        replaced.map_or(Ok(()), |replaced| take_access(file.as_file(), &target, &replaced))?;
+        replaced.map_or(Ok(()), |replaced| take_access(&file, &target, &replaced))?;
         file.as_file().sync_all()?;
         let file = file.persist(&target)?;
         // A folder that may be written and not listed can be synced only with its whole file system.
