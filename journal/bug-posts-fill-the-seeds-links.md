@@ -6,10 +6,36 @@
 A capture at the test's switch showed the links into all three seeds' hosts full for 12 s on end, and 40 to 70% of that went to the seeds' ports. Those hosts are also the top of the tree, so the recovery's own messages wait there, and the posts go on.
 
 **Fix, in part.** Members of a job of over 16 ranks, but for rank 0, wait 50 ms for each rank between their posts, and 2 s at most. Seeds 1045301, 1045303, 1045305 and 1045307 then passed, in one run each, with 4.6 s at most.
-Seed 1000005 still took 7.8 s after many ranks, and rank 0 among them, had restarted at once. Joiners post as often as before.
+Seed 1000005 still took 7.8 s after many ranks, and rank 0 among them, had restarted at once.
 
 **Test.** `members_that_wait_for_a_recovery_leave_most_of_a_slow_link_to_the_seed_free` counted 108 kB/s of posts for one seed without the fix. The simulator gives posts no time on a link, which is why it never missed the promise.
 
 **Cost.** A member's lost post is repeated after up to 2.5 s, where it was 0.6 s.
 
 **Still open** for restarts of many ranks: `known_issue_many_joiners_leave_most_of_a_slow_link_to_the_seed_free`.
+
+## Restarts of many ranks
+
+**Cause.** A count of the simulator's posts showed two more floods. After each hello, a seed sent rank 0 every claim that was not yet on a roster, which came to 220 kB in the first second. And joiners that were on the roster went on posting 16 claims to every seed.
+
+**Fix, in part.** In a job of over 16 ranks a seed passes on at once only those who have just announced themselves, and the rest every 0.25 s. A joiner on the roster slows down by steps to the members' pace.
+
+| | before | after |
+|---|---|---|
+| simulated posts for rank 0, kB/s: the first 2 s; later | 196; 97 | 66; 29 |
+| real seconds until the commit, in three jobs each | 8.1, 8.2, over 10 | 5.8, 5.8, 7.1 |
+| of those, from the second start | 4.7, 5.2, not seen | 3.3, 3.2, 3.1 |
+
+The real jobs had only the last fault of seed 1000005, at a load of 35 to 80. There 22 of 40 ranks lose their disks, stop as *stores missing*, and start a second time. The checker counts both starts against the 5 s.
+Two whole runs of that seed still took 7.0 and 8.9 s, of which the second start had 4.7 and 7.1.
+
+| also tried, on top | seconds | |
+|---|---|---|
+| Membership checks that follow each other back off to 0.5 s. | 6.3, 6.7, over 5.8 | No gain. |
+| At least 0.15 s between any two posts. | 4.9, 5.5, 8.9 | No clear gain, and it would slow every large start. |
+
+**Test.** `the_posts_of_a_restart_of_many_ranks_leave_most_of_a_slow_link_to_rank_0_free` fails without the fix.
+
+**Cost.** In such a job, rank 0 can hear hearsay 0.25 s later. A joiner's lost post is repeated after up to 2.5 s, and its list of missing ranks can be that old.
+
+**Still open.** A capture showed rank 0's link still nearly full, and over half of that was posts with their connections. Every member also tells every joiner of its predecessor, which the expected failure above counts.

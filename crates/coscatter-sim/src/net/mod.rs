@@ -58,6 +58,8 @@ pub struct Machine {
     pub turn: Option<Duration>,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Those of the posts for it, which take no time on its link.
+    pub post_bytes: usize,
     /// When its link has sent, and has received, all that it was given.
     free_at: [Time; 2],
     /// The living processes, oldest first. The oldest holds the seed address from `seed_at` on.
@@ -216,6 +218,7 @@ impl Net {
 
     pub fn post(&mut self, agenda: &mut Agenda, pid: Pid, to: SocketAddr, message: Bytes) {
         self.posted_bytes += message.len();
+        self.machines.get_mut(machine_of(to)).into_iter().for_each(|it| it.post_bytes += message.len());
         let delay = 4 * self.delay(agenda, self.ends[pid].machine, machine_of(to));
         let late = if self.fickle && agenda.rng.one_in(8) { agenda.rng.any_scale(ms(4000)) } else { ms(0) };
         if !(self.fickle && agenda.rng.one_in(8)) {

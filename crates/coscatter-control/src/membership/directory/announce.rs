@@ -9,6 +9,10 @@ use super::*;
 const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
 /// The same for how often a rank may ask any other for them.
 const ASK_GAP_PER_CLAIM: Duration = Duration::from_micros(200);
+/// The least time between the posts of a joiner that is on a large job's roster.
+const KNOWN_GAP: Duration = Duration::from_millis(400);
+/// How often a seed of a large job passes on all the claims that rank 0 may lack.
+const FORWARD_GAP: Duration = Duration::from_millis(250);
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 
 impl Directory {
@@ -84,6 +88,25 @@ impl Directory {
         self.post(to, &self.greeting(now, claims));
     }
 
+    /// Passes on to rank 0 the claims of those who have just announced themselves, and now and then all others that it may lack.
+    pub(super) fn forward(&mut self, now: Time, founder: &MemberInfo) {
+        let announced = std::mem::take(&mut self.announced);
+        let is_recent = |&(name, until): &_| name == founder.incarnation && now < until && !self.is_small();
+        self.forward_at = self.forwarded.filter(is_recent).map(|(_, until)| until);
+        if self.forward_at.is_none() {
+            self.forwarded = Some((founder.incarnation, now + FORWARD_GAP));
+        }
+        let is_news = |member_info: &MemberInfo| {
+            let may_lack = !self.is_enrolled(founder) || !self.is_enrolled(member_info);
+            (may_lack && self.forward_at.is_none()) || announced.contains(&member_info.rank)
+        };
+        let news = self.seats.values().filter(|seat| is_news(seat.member_info()));
+        let others: Vec<Claim> = news.map(|seat| seat.claim(now)).collect();
+        if !others.is_empty() || is_news(self.member_info()) {
+            self.post(founder, &self.greeting(now, others));
+        }
+    }
+
     /// The next few claims that a rank with the same roster may lack.
     fn next_new_claims(&mut self, now: Time) -> Vec<Claim> {
         let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
@@ -124,7 +147,11 @@ impl Directory {
         founder: Option<&MemberInfo>,
         away: Option<Vec<Rank>>,
     ) {
+        // Rank 0 has this process's claim, so it posts only in case that one is replaced. All together can fill a seed's link.
+        let is_known =
+            !self.is_small() && self.is_on_roster() && !self.objects() && self.member_info().rank != Rank(0);
         let others = match voice {
+            Voice::OwnMemberInfo if is_known && self.gap < KNOWN_GAP / 2 => self.next_new_claims(now),
             Voice::OwnMemberInfo => self.next_few_claims(now),
             Voice::AllMemberInfos => self.all_claims_if_due(now),
             Voice::Quiet => Vec::new(),
@@ -132,7 +159,7 @@ impl Directory {
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
         // Its store may have taken most of its timeout to open, so its age counts too.
         let impatient = away.is_none() && (self.gap > 30 * FIRST_GAP || now > 60 * FIRST_GAP);
-        let is_member = away.is_some() && self.is_on_roster() && !self.objects();
+        let has_joined = away.is_some();
         let away = away.unwrap_or_default();
         let roster = (voice == Voice::AllMemberInfos && !self.is_small()).then(|| self.roster_digest());
         let hello = match &self.refusal {
@@ -154,11 +181,13 @@ impl Directory {
         }
         // The seeds take about a thousand posts a second from the whole job, however large it is.
         let per_rank = Duration::from_millis(self.member_info().job_config.size.into());
-        self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
-        // A newcomer needs to hear from only a few of the members, and all of them together can fill a seed's link.
-        if !self.is_small() && is_member && self.member_info().rank != Rank(0) {
-            self.gap = self.gap.max((50 * per_rank).min(2 * AWAY_LIFE / 3));
+        let (mut least, mut most) = (per_rank / 4, per_rank.max(Duration::from_millis(500)));
+        if is_known {
+            // A joiner slows down by steps, since the answers tell it who is missing.
+            let seldom = (50 * per_rank).min(2 * AWAY_LIFE / 3);
+            (least, most) = (least.max(if has_joined { seldom } else { KNOWN_GAP }), most.max(seldom));
         }
+        self.gap = (2 * self.gap).max(least).min(most);
         let jitter = (mix(self.member_info().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
         (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
     }

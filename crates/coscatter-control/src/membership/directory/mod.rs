@@ -104,6 +104,8 @@ pub(crate) struct Directory {
     /// The first of the next few member infos to announce.
     turn: Rank,
     forward_at: Option<Time>,
+    /// The rank 0 that was last sent all that it may lack, and when it may be again.
+    forwarded: Option<(Incarnation, Time)>,
     /// Who has announced itself of late. Rank 0 may know a newer member info for it than the last roster had.
     announced: BTreeSet<Rank>,
     /// Whom a seed or a survivor last said that the job is waiting for.
@@ -153,6 +155,7 @@ impl Directory {
             all_claims_at: Time::ZERO,
             ask_at: Time::ZERO,
             forward_at: None,
+            forwarded: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
             said_away: BTreeMap::new(),
@@ -503,7 +506,7 @@ impl Directory {
             }
         }
         let gap = Duration::from_micros(100) * self.member_info().job_config.size;
-        self.forward_at.get_or_insert(now + gap);
+        self.forward_at = Some(self.forward_at.unwrap_or(Time::MAX).min(now + gap));
         self.announced.insert(member_info.rank);
     }
 
@@ -511,17 +514,7 @@ impl Directory {
     pub fn tick(&mut self, now: Time, voice: Voice, away: impl Fn() -> Option<Vec<Rank>>) -> Option<Stop> {
         let founder = |it: &Self| it.seats.get(&Rank(0)).map(|seat| seat.member_info().clone());
         if let Some(founder) = &self.forward_at.take_if(|at| *at <= now).and_then(|_| founder(self)) {
-            let announced = std::mem::take(&mut self.announced);
-            let is_news = |member_info: &MemberInfo| {
-                !self.is_enrolled(founder)
-                    || !self.is_enrolled(member_info)
-                    || announced.contains(&member_info.rank)
-            };
-            let news = self.seats.values().filter(|seat| is_news(seat.member_info()));
-            let others: Vec<Claim> = news.map(|seat| seat.claim(now)).collect();
-            if !others.is_empty() || is_news(self.member_info()) {
-                self.post(founder, &self.greeting(now, others));
-            }
+            self.forward(now, founder);
         }
         if self.owes_hello && now >= self.announced_at + FIRST_GAP {
             self.announce(now, Voice::Quiet, founder(self).as_ref(), away());

@@ -57,3 +57,19 @@ fn known_issue_many_joiners_leave_most_of_a_slow_link_to_the_seed_free() {
     let bytes = trial.job.net.posted_bytes;
     assert!(bytes < 250_000 / 5, "{bytes} bytes in the first second");
 }
+
+/// Rank 0 has one of three seeds, and the other two pass on to it what they hear.
+#[test]
+fn the_posts_of_a_restart_of_many_ranks_leave_most_of_a_slow_link_to_rank_0_free() {
+    let scenario = idle((0..40).collect(), Policy::Adaptive, 64 << 20);
+    let mut trial = Trial::start(Scenario { seeds: vec![0, 1, 2], ..scenario }).unwrap();
+    trial.job.set_paused(39, true);
+    (0..30).for_each(|pid| trial.job.kill(pid));
+    (0..30).for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    let [first, later] = [2, 6].map(|seconds| {
+        trial.job.net.machines[0].post_bytes = 0;
+        trial.pass(ms(1000 * seconds));
+        trial.job.net.machines[0].post_bytes / seconds as usize
+    });
+    assert!(first < 250_000 / 3 && later < 250_000 / 5, "{first} bytes a second, and then {later}");
+}
