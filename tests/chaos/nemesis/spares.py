@@ -31,11 +31,11 @@ TAKEOVER = 5
 
 
 class Launcher:
-    """`coscatter run` on one machine, with a new store and a new host name."""
+    """`coscatter run` on one machine, with a new store and a new host name, or those of an earlier `name`."""
 
-    def __init__(self, cluster: Cluster, machine: Machine, host: int | None) -> None:
-        self.machine, self.first_host, self.name = machine, host, f"machine{next(numbers)}"
-        self.each, self.folder = cluster.topology.hosts[0], RECORDS / self.name
+    def __init__(self, cluster: Cluster, machine: Machine, host: int | None, name: str | None = None) -> None:
+        self.each, self.folder = cluster.topology.hosts[0], RECORDS / f"machine{next(numbers)}"
+        self.machine, self.first_host, self.name = machine, host, name or self.folder.name
         self.followers: dict[str, Follower] = {}
         topology = cluster.topology
         command = [*machine.enter, str(Path(cluster.client).with_name("coscatter")), "run", f"-n{self.each}"]
@@ -68,7 +68,7 @@ class Launcher:
 
     def processes(self) -> list[Follower]:
         for path in self.folder.glob("*.record"):
-            self.followers.setdefault(path.stem, Follower(f"{self.name}/{path.stem}")).catch_up()
+            self.followers.setdefault(path.stem, Follower(f"{self.folder.name}/{path.stem}")).catch_up()
         return list(self.followers.values())
 
     def signal(self, number: int) -> None:
@@ -130,6 +130,10 @@ class Cluster:
         with open(self.folder / "faults.jsonl", "a") as log:
             print(json.dumps(fault), file=log)
 
+    def starts_since(self, begin: float) -> list[float]:
+        processes = (it for launcher in self.launchers for it in launcher.processes() if it.latest)
+        return [start for it in processes if (start := it.latest["start"]["t"]) > begin]
+
     def suffer(self, kind: str, hosts: Sequence[int], strike: Callable[[list[Launcher]], list[Any]]) -> None:
         """`strike` gives the ways to undo it. That is done once spares have the hosts, or have had the time to."""
         self.await_commit()
@@ -146,8 +150,7 @@ class Cluster:
         fault["asked" if kind == "drain" else "struck"] = time.time()
 
         def starts() -> list[float]:
-            processes = (it for launcher in self.launchers for it in launcher.processes() if it.latest)
-            return [start for it in processes if (start := it.latest["start"]["t"]) > fault["begin"]]
+            return self.starts_since(fault["begin"])
 
         if is_replaced := self.can_replace(hosts):
             self.wait(lambda: len(starts()) >= len(fault["ranks"]), f"no spare took over after {fault}")
@@ -183,6 +186,35 @@ class Cluster:
 
     def kill_two(self) -> None:
         self.kill(2)
+
+    def kill_beside_paused_spares(self) -> None:
+        """All spares but one sleep through the takeover, and must start nothing when they wake."""
+        self.wait(lambda: all("has met" in it.said() for it in self.spares()), "a spare did not find the job")
+        sleepers = self.dice.sample(self.spares(), SPARES - 1)
+        for it in sleepers:
+            it.signal(signal.SIGSTOP)
+        self.kill()
+        for it in sleepers:
+            it.signal(signal.SIGCONT)
+
+    def kill_and_return(self) -> None:
+        """After the takeover, the host runs its command again on its old stores, and takes its ranks back."""
+        before = [self.launcher_of(it) for it in range(self.count)]
+        self.kill()
+        host, old = next((n, it) for n, it in enumerate(before) if it not in self.launchers)
+        taker, ranks = self.launcher_of(host), self.ranks_of([host])
+        idle = next(it for it in self.launchers if it.machine is old.machine)
+        os.killpg(idle.child.pid, signal.SIGKILL)
+        idle.child.wait()
+        begin = time.time()
+        self.launchers[self.launchers.index(idle)] = Launcher(self, old.machine, host, old.name)
+        self.wait(lambda: len(self.starts_since(begin)) >= len(ranks), f"host {host} did not come back")
+        starts, fetch = self.starts_since(begin), self.topology.fetch_seconds()
+        fault = {"kind": "replace", "with spares": "return", "ranks": ranks, "disks": "old", "fetch": fetch}
+        self.log(fault | {"begin": begin, "asked": begin, "healing": min(starts), "end": max(starts)})
+        self.await_commit()
+        self.wait(lambda: taker.child.poll() is not None, "a spare that lost its ranks did not end")
+        self.launchers[self.launchers.index(taker)] = Launcher(self, taker.machine, None)
 
     def silence(self) -> None:
         host = self.dice.choice([0, self.dice.randrange(self.count)])

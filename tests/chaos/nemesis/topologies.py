@@ -247,6 +247,13 @@ DRAINS = [
     Topology("4x3-drain-absorbed", (3,) * 4, **BUSY, kinds=("drain",), absorb=True),
     Topology("6x1-silence-absorbed", (1,) * 6, **BUSY, kinds=("silence",), absorb=True),
 ]
+# Hosts return after a takeover, and spares sleep through one.
+FIRST_RETURN_SEED = 24_000_000
+RETURNING = {"kinds": ("kill_and_return", "kill_beside_paused_spares")}
+RETURNS = [
+    Topology("6x2-returns", (2,) * 6, **BUSY, **RETURNING),
+    Topology("6x1-returns", (1,) * 6, **LIGHT, **RETURNING, keep=2),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -273,6 +280,7 @@ RANGES = {
     FIRST_SPARE_SEED: SPARES,
     FIRST_CALLS_SEED: CALLS,
     FIRST_DRAIN_SEED: DRAINS,
+    FIRST_RETURN_SEED: RETURNS,
 }
 
 
