@@ -47,6 +47,17 @@ pub(super) fn open_and_stat(directory: &File, name: &str, flags: OFlags) -> io::
     }
 }
 
+/// What this machine has cached does not show another's writes. That goes for the length too, at which a read ends.
+pub(super) fn forget_cached(file: &File) {
+    let _ = rustix::fs::statx(
+        file,
+        "",
+        AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
+        rustix::fs::StatxFlags::SIZE,
+    );
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 /// The error for a file that may be intact. Only the user can know that it will never be read again.
 pub(super) fn unreadable(name: &str, error: &io::Error) -> io::Error {
     io::Error::other(format!(

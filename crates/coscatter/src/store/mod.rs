@@ -159,6 +159,10 @@ impl Store {
             false => error,
         };
         state.take_over(folder, quarantine).map_err(&mut note_loss)?;
+        // A seal changes no state, and the core must not take this store for one that lacks the block.
+        if files.end_inventory(folder, state.is_contested)? {
+            return Err(note_loss(io::ErrorKind::ResourceBusy.into()));
+        }
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
         state.mend(folder).map_err(note_loss)?;

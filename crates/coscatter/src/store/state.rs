@@ -12,7 +12,7 @@ mod takeover;
 
 pub(super) use takeover::is_lost;
 
-use super::entries::{open_in, state_names, unreadable};
+use super::entries::{forget_cached, open_in, state_names, unreadable};
 use super::folder::{Folder, SUPERSEDED, keep_in_place};
 use super::format::{FORMAT_BYTES, SLOT_BYTES};
 use super::lock::{Attempt, Lock};
@@ -20,7 +20,7 @@ use super::names::StateName;
 use super::quarantine::Quarantine;
 use super::slot::{HEADER_BYTES, Slot};
 use bytes::Bytes;
-use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
+use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -49,9 +49,7 @@ fn newest_slot(bytes: &[u8]) -> Option<(usize, Slot<'_>)> {
 }
 
 fn read(mut file: &File) -> io::Result<Vec<u8>> {
-    // What this machine has cached does not show another's writes. That goes for the length too, at which a read ends.
-    let _ = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
-    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    forget_cached(file);
     let mut bytes = Vec::new();
     file.rewind()?;
     file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).map(|_| bytes)

@@ -422,3 +422,15 @@ fn known_issue_a_start_on_a_full_file_server_does_not_fence_a_process_of_an_earl
     let mut new = start(folder.path());
     assert!(!saves(&mut new, "new") || new.folder.lock.name > old.folder.lock.name, "both write to one file");
 }
+
+#[test]
+fn a_successor_stops_if_the_writer_on_another_machine_has_sealed_a_block_meanwhile_even_in_a_known_file() {
+    for first in [vec![], vec![Remove(id(1))]] {
+        let folder = network();
+        let (mut old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+        assert_eq!(ask(&mut old, [first, block(2, &["b"])].concat()), ["sealed 2"]);
+        assert!(!saves(&mut new, "new") && new.check_standing().is_err());
+        drop(new);
+        assert_eq!(ask(&mut start(folder.path()), [Save("next".into()), Load(id(2), 0)]), ["saved", "b"]);
+    }
+}
