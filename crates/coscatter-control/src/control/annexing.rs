@@ -159,7 +159,7 @@ impl Control {
             let extra_replicas = Vec::from_iter(blocks.iter().map(|id| id.owner).filter(is_extra));
             let stand_in = Rank((topology.size() + place) as u32);
             let state = RecoveryState::of(stand_in, memory.clone(), None, false, &[])
-                .answering(&Tenure::default(), &members.given_up.blocks().collect())
+                .answering(&Tenure::default(), &members.given_up.blocks())
                 .with_store(&other_labels, origin, blocks.iter().map(|id| id.round).max());
             all.merge(
                 state.expecting(&members.successors).annexed(stand_in, id).holding(mail.me, &extra_replicas),

@@ -162,7 +162,7 @@ impl Control {
             .retain(|held| held.at(Time::ZERO).member_info.job_config.size == settings.job_config.size);
         directory.vetting = Vetting::of(&memory, &other_labels, &origin);
         directory.lineage = memory.epoch.iter().flat_map(Epoch::lineage).collect();
-        let given_up = members.iter().flat_map(|it| it.given_up.blocks()).collect();
+        let given_up = members.as_ref().map(|it| it.given_up.blocks()).unwrap_or_default();
         Control {
             settings: *settings,
             entropy,

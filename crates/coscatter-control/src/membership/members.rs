@@ -48,10 +48,13 @@ impl BlockRuns {
         BlockRuns(runs.map(|run| (run[0].0, run[0].1.0, run.len() as u8)).take(BlockRuns::MOST).collect())
     }
 
-    pub fn blocks(&self) -> impl Iterator<Item = (Round, Rank)> {
-        self.0.iter().flat_map(|&(round, first, count)| {
-            (first..first.saturating_add(count.into())).map(move |owner| (round, Rank(owner)))
-        })
+    pub fn blocks(&self) -> Blocks {
+        let mut blocks = Blocks::new();
+        // An optimised `flat_map` of ranges tests one that is not there, and valgrind reports that.
+        for &(round, first, count) in &self.0 {
+            blocks.extend((first..first.saturating_add(count.into())).map(|owner| (round, Rank(owner))));
+        }
+        blocks
     }
 }
 
