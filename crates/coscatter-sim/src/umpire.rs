@@ -133,9 +133,10 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
             restart(job, pid, Fate::Intact, false);
             Ok(None)
         }
-        // One side must be on old disks, and then gets empty ones, as the error says to.
+        // One side must be on old disks, with half of the voters, and then gets empty ones, as the error says to.
         Stop::Disputed { logged, lacking, .. }
-            if logged.iter().chain(lacking).any(|&it| job.judge.losses.is_old(it)) =>
+            if job.judge.losses.include_half_of_the_voters()
+                && logged.iter().chain(lacking).any(|&it| job.judge.losses.is_old(it)) =>
         {
             let rank = job.net.ends[pid].rank;
             let is_emptied =

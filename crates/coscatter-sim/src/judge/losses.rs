@@ -130,6 +130,11 @@ impl Losses {
         self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains_key(voter))
     }
 
+    pub fn include_half_of_the_voters(&self) -> bool {
+        let mut voters = self.topologies.iter().map(Topology::voters);
+        voters.any(|voters| 2 * voters.iter().filter(|&&it| self.has_replaced(it)).count() >= voters.len())
+    }
+
     pub fn include_a_voter(&self) -> bool {
         self.topologies.iter().flat_map(Topology::voters).any(|voter| self.lost.contains(&voter))
     }

@@ -61,7 +61,7 @@ impl Tenure {
         is_new
     }
 
-    fn has(&self, epoch: EpochId) -> bool {
+    pub(super) fn has(&self, epoch: EpochId) -> bool {
         self.0.iter().any(|(_, id)| *id == epoch)
     }
 }

@@ -7,7 +7,7 @@
 //!
 //! Invariant: within the tolerance of the log, no epoch is adopted that lacks a decided commit, however it was founded.
 
-use super::ancestry::Branch;
+use super::ancestry::{Account, Branch};
 use super::{Ancestor, CommitId, Epoch, Memory, RecoveryState, Tail};
 use coscatter_base::{CommitState, Fault, Outcome, Round, Stop};
 
@@ -16,10 +16,7 @@ impl RecoveryState {
     pub(super) fn dispute(&self) -> Option<Stop> {
         // A running process that has stored it has seen the job found it.
         let (epoch, Branch { memory, .. }) = self.choose().filter(|(_, it)| !it.has_live_witness)?;
-        // Most voters are more than may be on bad disks. A start apart from the job may have had other voters.
-        let is_on_most = |of: &Epoch| self.voters_of(of, |it| it.has(epoch)).len() > of.voters.len() / 2;
-        let others =
-            self.epochs().filter(|(it, _)| it.id != epoch.id && !(is_on_most(epoch) && is_on_most(it)));
+        let others = self.epochs().filter(|&other| other.0.id != epoch.id && !self.is_outvoted(other, epoch));
         // A resize that was cut short has told nobody anything, and the job has gone on from a majority that it needed.
         let others = others.filter(|(it, _)| {
             it.joint.is_empty() || it.history != epoch.history || it.number >= epoch.number
@@ -37,6 +34,21 @@ impl RecoveryState {
         let (round, logged) = disputes.max()?;
         let later = Some(ours.last_commit()).filter(|&own| own >= round);
         Some(Stop::Disputed { round, logged, lacking: self.ranks(|it| it.has(epoch)), later })
+    }
+
+    /// Whether most voters have left `other` behind as the `chosen` epoch has. They are more than may be on bad disks.
+    ///
+    /// A start that is killed leaves its epoch on only some stores. The rest have promised it, or have an epoch between the two.
+    fn is_outvoted(&self, (other, theirs): (&Epoch, &Branch), chosen: &Epoch) -> bool {
+        let lacks = |(epoch, branch): &(&Epoch, &Branch)| {
+            let ours = (*epoch, &branch.memory.tail.commit_state);
+            (epoch.history == other.history && epoch.number > other.number)
+                && lacking_commit(ours, (other, &theirs.memory.tail)).is_some()
+        };
+        let later = Vec::from_iter(self.epochs().filter(lacks).map(|(it, _)| it).chain([chosen]));
+        let has_left = |it: &Account| it.tenure.has(chosen.id) || later.iter().any(|epoch| it.has(epoch));
+        // A start apart from the job may have had other voters.
+        [chosen, other].iter().all(|of| self.voters_of(of, has_left).len() > of.voters.len() / 2)
     }
 }
 

@@ -462,3 +462,23 @@ fn known_issue_a_disk_that_has_missed_over_64_epochs_does_not_catch_up_in_a_job_
     let stop = trial.stop_of(pids[0]);
     assert!(stop.is_none(), "one host's old disk has stopped the job: {stop:?}");
 }
+
+#[test]
+fn one_disk_of_three_that_has_missed_over_64_epochs_catches_up_also_after_a_kill_in_a_start() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(100));
+    let mut stores = vec![trial.power_off()];
+    for _ in 0..70 {
+        let pids = trial.start_all_on(stores.last().unwrap());
+        trial.commit_among(&pids);
+        stores.push(trial.power_off());
+    }
+    let pids = trial.start_all_on(&stores[70]);
+    trial.step_until(|job| job.processes[pids[2]].disk.image.saved != stores[70][2].saved);
+    let promised = trial.job.processes[pids[2]].disk.image.clone();
+    trial.step_until(|job| job.processes[pids[0]].roster.is_some());
+    let installed = trial.power_off().remove(1);
+    trial.job.lose_disk(Rank(0), true);
+    let pids = trial.start_all_on(&[stores[0][0].clone(), installed, promised]);
+    trial.commit_among(&pids);
+}
