@@ -348,6 +348,7 @@ impl Control {
     /// `is_settled` is as for [`vacancy_message`](Self::vacancy_message).
     pub fn post(&mut self, mail: &mut Mail, bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) {
         self.directory.world.is_leaving = self.is_leaving();
+        self.directory.last_holders = self.last_holders(mail, &is_settled);
         self.directory.handle(
             mail.now,
             bytes,

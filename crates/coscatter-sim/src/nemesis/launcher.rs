@@ -80,8 +80,9 @@ impl Launcher {
         if self.has_ended {
             return Ok(false);
         }
-        // Some may have joined with a rank that was started by hand. Its replacement is then one more restart.
-        let mut is_busy = !self.late.is_empty() || !self.leases.offer().taken.is_empty();
+        // Some may have joined with a rank that was started by hand. The next fault does not wait for its replacement.
+        let has_joined = matches!(self.purpose, Purpose::Spare) && !self.members.is_empty();
+        let mut is_busy = !has_joined && (!self.late.is_empty() || !self.leases.offer().taken.is_empty());
         self.hear_ranks(job);
         match self.mishap.take_if(|(.., at)| *at <= now) {
             Some((Mishap::Dies, ..)) => {

@@ -95,6 +95,14 @@ impl Vetting {
         })
     }
 
+    /// This rank's older process is alive, and keeps its seat for this `reason`.
+    pub(super) fn hear_rival(&mut self, reason: &str) {
+        self.silences.clear();
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!("{reason}");
+        }
+    }
+
     fn is_other_timeline(&self, theirs: Option<Timeline>) -> bool {
         self.timeline.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
     }
@@ -205,32 +213,38 @@ impl Directory {
         self.vetting.silences.clear();
         match standing {
             Standing::Free => self.vetting.is_seat_free = true,
-            Standing::Held if !std::mem::replace(&mut self.vetting.has_warned, true) => tracing::warn!(
+            Standing::Held => self.vetting.hear_rival(
                 "this rank's older process is alive, in another history than that of this store; \
-                 if that process is left over from another run, kill it"
+                 if that process is left over from another run, kill it",
             ),
             Standing::Running if now >= *self.vetting.refused_at.get_or_insert(now) + patience => {
                 self.refusal = Some((stop, now));
             }
-            Standing::Held | Standing::Running => {}
+            Standing::Running => {}
         }
     }
 
     /// Whether this process must not settle with `rival` yet, since that may be alive in a history that lacks its commit, or on another timeline.
     pub(super) fn spares(&mut self, now: Time, rival: &Claim) -> bool {
-        let Vetting { stores, silences, kinship, is_seat_free, .. } = &mut self.vetting;
+        let Vetting { stores, kinship, is_seat_free, .. } = &self.vetting;
         let may_be_apart = *kinship == Kinship::Mixed
             || stores.iter().any(|(own, _)| rival.has_joined_outside(&Vec::from_iter(own.lineage())));
         if !may_be_apart || *is_seat_free || rival.member_info.address == self.own.member_info().address {
             return false;
         }
+        self.awaits_answer(now, rival, if *kinship == Kinship::Undoubted { GRACE } else { 3 * GRACE })
+    }
+
+    /// Asks `rival` how it stands, unless it has been silent beyond this `patience`.
+    pub(super) fn awaits_answer(&mut self, now: Time, rival: &Claim, patience: Duration) -> bool {
+        let silences = &mut self.vetting.silences;
         if silences.len() > FEW_MEMBER_INFOS {
             silences.clear();
         }
         // In a long gap this process may have been paused, and the rival was not asked.
         let (asked_at, silence) = silences.entry(rival.name()).or_insert((now, Duration::ZERO));
         *silence += now.saturating_sub(std::mem::replace(asked_at, now)).min(GRACE_STEP);
-        let is_spared = *silence < if *kinship == Kinship::Undoubted { GRACE } else { 3 * GRACE };
+        let is_spared = *silence < patience;
         if is_spared {
             self.challenge(now, rival);
         }

@@ -4,6 +4,7 @@
 mod addressee;
 mod announce;
 mod foreign;
+mod last_holders;
 mod worlds;
 
 use super::fencing::{Change, Claim, Contender, Held, MemberSlot, Stamp, Verdict};
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;
 pub(crate) use foreign::{Standing, Vetting};
+use last_holders::Need;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -43,8 +45,8 @@ enum Announcement {
         provenance: Option<Provenance>,
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch and timeline.
-    /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
-    Taken(Claim, Stamp, Option<(Box<Epoch>, Timeline)>, bool),
+    /// Then whether links may know that claim's name. They don't if only the sender's disk recalls it.
+    Taken(Claim, Stamp, Option<(Box<Epoch>, Timeline)>, bool, Need),
     Waiting(Vec<Rank>),
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
@@ -127,6 +129,8 @@ pub(crate) struct Directory {
     pub may_resize: bool,
     has_met_other_size: bool,
     pub vetting: Vetting,
+    /// The ranks whose processes are to keep their seats for now.
+    pub last_holders: Vec<Rank>,
     /// The last post, if it was of a takeover's poll.
     pub polled: Option<(Box<MemberInfo>, Vec<u8>)>,
     pub out: VecDeque<(SocketAddr, Bytes)>,
@@ -169,6 +173,7 @@ impl Directory {
             may_resize: false,
             has_met_other_size: false,
             vetting: Vetting::default(),
+            last_holders: Vec::new(),
             polled: None,
             out: VecDeque::new(),
         }
@@ -248,7 +253,7 @@ impl Directory {
         if claim.name() > holder.name() {
             self.post(
                 &holder.member_info,
-                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.served(), true),
+                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.served(), true, Need::None),
             );
         }
         false
@@ -313,7 +318,10 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
-        self.post(&member_info, &Announcement::Taken(*rival, stamp, self.served(), is_seated));
+        self.post(
+            &member_info,
+            &Announcement::Taken(*rival, stamp, self.served(), is_seated, self.need_of(rank)),
+        );
         true
     }
 
@@ -408,10 +416,12 @@ impl Directory {
                     self.post(&member_info, &Announcement::Waiting(missing));
                 }
             }
-            Announcement::Taken(rival, stamp, epoch, is_seated) if self.is_rival(&rival) => {
+            Announcement::Taken(rival, stamp, epoch, is_seated, need) if self.is_rival(&rival) => {
                 epoch.iter().for_each(|(epoch, timeline)| _ = self.compare_store(epoch, *timeline));
                 self.rivals_epoch = epoch.map(|(epoch, _)| epoch).or(self.rivals_epoch.take());
-                self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
+                if !self.spares_holder(now, &rival, need) {
+                    self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
+                }
             }
             Announcement::Lacking(member_info) => self.post_all_claims(now, &member_info),
             Announcement::Poll(from, message) => self.polled = Some((from, message)),
@@ -494,7 +504,13 @@ impl Directory {
             self.meet(now, &claim, Time::ZERO);
             return self.post(
                 &member_info,
-                &Announcement::Taken(self.own.claim(now), claim.stamp(), self.served(), true),
+                &Announcement::Taken(
+                    self.own.claim(now),
+                    claim.stamp(),
+                    self.served(),
+                    true,
+                    self.need_of(me),
+                ),
             );
         }
         for claim in &others {

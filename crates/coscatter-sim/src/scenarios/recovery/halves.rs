@@ -113,14 +113,16 @@ fn a_store_that_has_only_promised_for_another_start_can_join_a_restored_job() {
     trial.commit_among(&pids);
 }
 
-/// Rank 2 has been replaced, and cannot store its copies yet. Then a spare's rank 1 comes late, beside the live one.
-fn start_beside_the_last_holder() -> (Trial, Pid) {
+/// Rank 2 has been replaced, and cannot store its copies yet. Then a spare's rank 1 comes late, beside the old one, which
+/// may hang. Gives that newcomer.
+fn start_beside_the_last_holder(hangs: bool) -> (Trial, Pid) {
     let mut trial = job(&[0, 1, 2, 3, 4], 0);
     trial.job.kill(2);
     let partner = trial.start_afresh(2, 5);
     trial.job.processes[partner].disk.health = Health::Full;
     trial.job.judge.bad_disks.insert(Rank(2));
     trial.pass(ms(3000));
+    trial.job.set_paused(1, hangs);
     let late = trial.start_afresh(1, 6);
     trial.pass(ms(10_000));
     trial.job.processes[partner].disk.health = Health::Sound;
@@ -129,7 +131,7 @@ fn start_beside_the_last_holder() -> (Trial, Pid) {
 
 #[test]
 fn a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing() {
-    let (mut trial, late) = start_beside_the_last_holder();
+    let (mut trial, late) = start_beside_the_last_holder(true);
     // The store that rank 2 has left has that block too.
     missing(trial.stop_of(late), &[1, 2]);
     trial.job.kill(1);
@@ -140,9 +142,13 @@ fn a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the holder has been ousted")]
-fn known_issue_a_start_that_stops_for_missing_stores_has_already_ousted_the_process_that_has_them() {
-    assert!(start_beside_the_last_holder().0.stop_of(1).is_none(), "the holder has been ousted");
+fn a_newcomer_on_another_store_leaves_the_last_holder_of_a_block_alone_until_that_has_a_second() {
+    let (mut trial, late) = start_beside_the_last_holder(false);
+    assert_eq!([1, late].map(|pid| trial.stop_of(pid)), [None, None]);
+    trial.await_join(late);
+    assert!(trial.job.processes[late].disk.image.sealed.keys().any(|id| id.owner == Rank(1)));
+    trial.pass(ms(10_000));
+    assert_eq!(trial.stop_of(1), Some(Stop::Superseded { rank: Rank(1) }));
 }
 
 /// The stores of a job that keeps a round, of which it has given up rank 1's block.
