@@ -11,6 +11,6 @@ The umpire now accepts *disputed* only where half of the voters have had other d
 
 **Test.** `one_disk_of_three_that_has_missed_over_64_epochs_catches_up_also_after_a_kill_in_a_start`. The model's cases with snapshots still drop no commit. They do not model promises by id, but a store that has promised an epoch could have saved it in the next step, and that is covered.
 
-**A wrong lead.** Over a quarter of some overlapping recoveries were thought to stop as *disputed*. In 85 more, none did. Seventeen stopped as *log lost*, whose text begins alike, and rightly: three of four voters had new disks.
+**A wrong lead.** Over a quarter of some overlapping recoveries were thought to stop as *disputed*. In 89 more, none did. Seventeen stopped as *log lost*, whose text begins alike, and rightly: three of four voters had new disks.
 
 [Jobs of two hosts](doubts-that-no-store-settles.md) can still stop.

@@ -4,10 +4,11 @@
 //! blocks enter this rank's store with the promise, so no epoch depends on its staying annexed. When the epoch begins it is
 //! let go. Its blocks stay until they have two holders, and its state shows any later start that the job has gone on.
 
+use super::vacated::Emptying;
 use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
 use crate::history::state::{Fence, Memory, RecoveryState, Tenure};
-use crate::membership::members::{BlockRuns, SavedMembers};
+use crate::membership::members::{Annexation, BlockRuns, SavedMembers};
 use crate::recovery::{Attempt, Step};
 use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, mix};
 use coscatter_channel::Mail;
@@ -88,6 +89,9 @@ impl Control {
     }
 
     pub fn found_stores(&mut self, mail: &mut Mail, stores: &[OtherStore]) {
+        if self.emptying == Emptying::Finding {
+            return self.lock_vacated(stores);
+        }
         let ((part, parts), strays) = (self.share(mail), self.strays(mail, stores));
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
         for store in strays {
@@ -126,6 +130,9 @@ impl Control {
 
     /// The disk has annexed `stores`, whose blocks come with the memories in their labels. This rank's has the blocks `own`.
     pub fn annexed(&mut self, mail: &mut Mail, stores: Result<Vec<AnnexedStore>, String>, own: &[BlockId]) {
+        if self.emptying == Emptying::Locking {
+            return self.drop_vacated(mail, &stores.unwrap_or_default());
+        }
         self.annexing.unanswered = self.annexing.unanswered.saturating_sub(1);
         let is_asked = |it: &&mut Attempt| it.step == Step::Annex && self.annexing.unanswered == 0;
         let Some(attempt) = self.attempt.as_mut().filter(is_asked) else { return };
@@ -165,6 +172,9 @@ impl Control {
                 state.expecting(&members.successors).annexed(stand_in, id).holding(mail.me, &extra_replicas),
             );
             let members = SavedMembers { location: Some(location), origin, ..members };
+            if self.emptying == Emptying::Done {
+                self.emptying = Emptying::Own;
+            }
             self.annexing.held.push(Held { folder, memory, members, blocks });
         }
         self.done(mail, mail.me, Step::Annex, Some(all));
@@ -183,6 +193,7 @@ impl Control {
             if let Some((epoch_config, custody)) = epoch_config {
                 memory.install(epoch_config);
                 members.successors.clear();
+                members.annexation = Annexation::Vacated;
                 members.given_up = BlockRuns::kept(&custody.given_up, &memory.heard);
                 (members.claims, members.origin.fence) = (Vec::new(), Fence::Holds);
             }

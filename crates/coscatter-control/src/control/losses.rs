@@ -21,9 +21,12 @@ impl Control {
     }
 
     /// All ranks have caught up in `epoch`, so no replaced store is needed any more.
-    pub fn all_have_caught_up(&mut self, mail: &mut Mail, epoch: EpochId) {
+    pub fn all_have_caught_up(&mut self, mail: &mut Mail, epoch: EpochId, has_loss: bool) {
         let Some(number) = self.number_in_custody(epoch) else { return };
         self.custody.replaced.clear();
+        if !has_loss {
+            self.empty_vacated(mail);
+        }
         if self.tenure.add(number, epoch) {
             self.save(mail, Saver::Custody);
         }

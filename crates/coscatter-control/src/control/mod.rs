@@ -12,6 +12,7 @@ mod other_jobs;
 mod recovering;
 mod saving;
 mod spares;
+mod vacated;
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
 use crate::history::inventory::Neighbours;
@@ -19,7 +20,7 @@ use crate::history::state::{Custody, Epoch, Memory, Origin, Quorum, Tenure};
 use crate::liveness::watch::Heartbeat;
 use crate::membership::directory::{Directory, Vetting, Voice};
 use crate::membership::fencing::Claim;
-use crate::membership::members::decode_state;
+use crate::membership::members::{Annexation, decode_state};
 use crate::membership::store_kind::StoreKind;
 use crate::recovery::{Attempt, Ballot, PendingConfig, Step};
 use crate::vacancies::Vacancies;
@@ -35,6 +36,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use vacated::Emptying;
 
 /// The least time between attempts to found, and between attempts to save on a failing disk.
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
@@ -127,6 +129,7 @@ pub struct Control {
     beside: Vec<OtherStore>,
     neighbours: Neighbours,
     annexing: Box<Annexing>,
+    emptying: Emptying,
     vacancies: Box<Vacancies>,
     out: VecDeque<Output>,
 }
@@ -177,6 +180,10 @@ impl Control {
             parting_yes: members.as_ref().and_then(|it| it.parting_yes),
             tenure: members.as_ref().map(|it| it.tenure.clone()).unwrap_or_default(),
             custody: Box::new(Custody { given_up, ..Custody::default() }),
+            emptying: match members.as_ref().map(|it| it.annexation) {
+                Some(Annexation::HasOthersToEmpty) => Emptying::Inherited,
+                _ => Emptying::Done,
+            },
             successors: members.map(|it| it.successors).unwrap_or_default(),
             declared: Vec::new(),
             may_begin: false,

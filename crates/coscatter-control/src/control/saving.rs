@@ -1,7 +1,8 @@
 //! What a rank writes when it saves its state.
 
 use super::Control;
-use crate::membership::members::{BlockRuns, SavedMembers};
+use super::vacated::Emptying;
+use crate::membership::members::{Annexation, BlockRuns, SavedMembers};
 use bytes::Bytes;
 use coscatter_base::Time;
 
@@ -16,6 +17,11 @@ impl Control {
             successors: self.successors.clone(),
             tenure: self.tenure.clone(),
             given_up: BlockRuns::kept(&self.custody.given_up, &self.memory.heard),
+            annexation: if self.emptying == Emptying::Done {
+                Annexation::None
+            } else {
+                Annexation::HasOthersToEmpty
+            },
         };
         members.encode_with(&self.memory).into()
     }

@@ -29,6 +29,18 @@ pub(crate) struct SavedMembers {
     pub tenure: Tenure,
     /// The kept blocks that its last epoch does without.
     pub given_up: BlockRuns,
+    pub annexation: Annexation,
+}
+
+/// A store's part in annexing.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Annexation {
+    #[default]
+    None,
+    /// It was annexed, and has been no rank's own since.
+    Vacated,
+    /// Its rank has annexed others, which may still have blocks.
+    HasOthersToEmpty,
 }
 
 /// Blocks as they are saved: by round, and by runs of owners.

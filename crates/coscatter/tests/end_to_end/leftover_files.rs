@@ -26,8 +26,8 @@ fn block_files(job: &Job, rank: usize) -> usize {
         .count()
 }
 
-#[test]
-fn a_resize_keeps_the_old_copies_until_the_new_holders_have_theirs() {
+/// The same job, which has resumed but for rank 1. That cannot store its copy of rank 3's block.
+fn shrinking() -> Job {
     let mut job = about_to_shrink();
     // Rank 1 has a folder of its own, so it is not the one to annex.
     let (shared, apart) = (job.setting("COSCATTER_STORE").to_owned(), job.folder.path().join("apart"));
@@ -43,6 +43,21 @@ fn a_resize_keeps_the_old_copies_until_the_new_holders_have_theirs() {
     // Rank 2's block is with its two holders. Rank 3's own is not, since it falls to ranks 0 and 1.
     wait_until(|| block_files(&job, 3) < 2);
     assert_eq!(block_files(&job, 3), 1);
+    job
+}
+
+#[test]
+fn a_rank_that_is_killed_after_it_has_annexed_a_store_empties_that_when_it_is_back() {
+    let mut job = shrinking();
+    job.kill(&[0, 2]);
+    job.limit(&[1], Resource::Fsize, None);
+    job.restart(&[0, 2]);
+    wait_until(|| block_files(&job, 3) == 0);
+}
+
+#[test]
+fn a_resize_keeps_the_old_copies_until_the_new_holders_have_theirs() {
+    let job = shrinking();
     job.limit(&[1], Resource::Fsize, None);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     wait_until(|| block_files(&job, 3) == 0);
