@@ -49,6 +49,8 @@ pub(crate) struct BlockStore {
     pub(super) withheld: BTreeSet<BlockId>,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
+    /// The last round of which this process has set a file aside.
+    pub(super) last_damaged: Round,
     pub disk: VecDeque<DiskRequest>,
 }
 
@@ -158,7 +160,7 @@ impl BlockStore {
         self.unreadable.remove(&id);
         self.sealed.remove(&id);
         self.disk.extend(self.written.take(&id).map(DiskRequest::SetAside));
-        self.has_damaged = true;
+        (self.has_damaged, self.last_damaged) = (true, self.last_damaged.max(id.round));
     }
 
     /// Leaves any damaged files to the user, because no good copy can take their place.

@@ -284,10 +284,12 @@ impl Results {
         if has_loss == Some(false) {
             self.drop_annexed(|_| true);
         }
+        // Repair misses a block only once this rank has heard its round commit.
+        let is_repaired = is_done && self.block_store.last_damaged <= self.commit_state.decided();
         if has_lost_any || has_loss == Some(true) {
             self.block_store.keep_damaged();
             self.block_store.release_withheld(true);
-        } else if has_loss == Some(false) && is_state_saved && is_done {
+        } else if has_loss == Some(false) && is_state_saved && is_repaired {
             self.block_store.drop_damaged();
             self.block_store.release_withheld(false);
         }

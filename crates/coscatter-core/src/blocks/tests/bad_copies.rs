@@ -205,3 +205,15 @@ fn a_process_that_no_epoch_has_admitted_rules_out_no_block() {
     let newcomer = Results::new(&asker.settings, BlockStore::new(std::iter::empty()), Recycler::default());
     assert!(matches!(newcomer.lack(asker.record.block(Rank(0))), Lack::Busy));
 }
+
+#[test]
+fn a_damaged_file_stays_while_its_round_may_have_committed_unheard() {
+    let mut asker = Asker::caught_up(2, 1);
+    let own = asker.record.block(Rank(0));
+    asker.results.block_store.set_aside(BlockId { round: own.round.next(), ..own });
+    assert_eq!(asker.verdict(), None);
+    let mut failed = CommitState::clone(&asker.results.commit_state);
+    failed.fail_until(own.round.next(), &Fault::Unreachable { rank: Rank(1) });
+    asker.results.decided(failed.into());
+    assert_eq!(asker.verdict(), Some("drop"));
+}
