@@ -14,4 +14,4 @@ It is over for good once an epoch lacks one of those processes. Only its takers 
 One share that fails repeats a whole absorption, or fails a drain.
 
 The launcher's rules are in `Leaseholder`, which has no clock or socket, so the simulator runs them. `--fault-mix moves` deals drains that are called off or fail, deaths during a drain,
-and hosts that return or reboot. Its judge follows only a rank's newest process, so it restarts a process that has outlived a successor which nobody heard of.
+hosts that return or reboot, and [moves that overlap](bug-two-leases-replace-most-voters.md) each other or a loss. Its judge follows only a rank's newest process, so it restarts a process that has outlived a successor which nobody heard of.

@@ -143,10 +143,10 @@ def test_a_returning_host_waits_for_an_absorber_that_is_paused_with_the_last_cop
     job.boot(4)
     job.hear("m4", "moving rank 8")
     job.signal(holder, signal.SIGSTOP)
-    job.wait(
-        lambda: job.events("start", host="m4", rank=9)[1:] or "no other holder" in job.said("m4"), "a verdict"
-    )
-    assert len(job.events("start", host="m4", rank=9)) == 1
+    job.wait(lambda: job.events("start", host="m4", rank=9)[1:], "rank 9 returns")
+    # The return has given way, and the paused host has been absorbed from the copies that rank 8 had.
+    assert "ended before they join" in job.said("m4")
+    assert any(it["host"] not in ("m4", holder) for it in job.events("start", rank=9))
     job.signal(holder, signal.SIGCONT)
     hold.unlink()
     job.goes_on(lambda hosts: hosts.count("m4") == 2)

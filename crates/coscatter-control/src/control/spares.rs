@@ -27,6 +27,7 @@ impl Control {
     pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer, has_loss: Option<bool>) -> Reply {
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
+            self.vacancies.call_reserves(mail, coordinator, &mut self.directory);
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
@@ -53,10 +54,10 @@ impl Control {
 
     pub(super) fn vacancy_post(&mut self, mail: &mut Mail, is_settled: impl Fn(BlockId) -> bool) {
         let Some((from, message)) = self.directory.polled.take() else { return };
-        match self.vacancies.answer_post(mail.now, &message, &is_settled) {
-            Some(answer) => self.directory.post_poll(&from, answer),
+        let (when, has_joined) = ((mail.now, &self.settings), self.coordinator.is_some());
+        if !self.vacancies.take_post(when, &mut self.directory, (&from, &message), has_joined, &is_settled) {
             // A malformed post is dropped, like any other.
-            None => _ = self.vacancy_message(mail, (from.rank, &message), is_settled),
+            _ = self.vacancy_message(mail, (from.rank, &message), is_settled);
         }
     }
 

@@ -1,13 +1,14 @@
 //! The leader's part: it plans moves, and polls for their leases.
 
 use super::leases::MAX_MOVES;
-use super::missed::vacant_ranks;
+use super::missed::{lost_hosts, missed_ranks};
 use super::offer::{Cause, Draining, Move, Offer, Purpose, Seat, Verdict};
+use super::overlaps::{can_do_without, most_gone};
 use super::poll::Poll;
 use super::{GRANT_LIFE, Vacancies, is_called_for};
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Bug, Rank, Settings, Time, mix};
-use coscatter_channel::Mail;
+use coscatter_channel::{Mail, PING_WAIT};
 use std::collections::BTreeSet;
 
 impl Vacancies {
@@ -97,7 +98,7 @@ impl Vacancies {
     }
 
     /// The moves that are leased, granted or polled for.
-    fn moves(&self, now: Time) -> Vec<&Move> {
+    pub(super) fn moves(&self, now: Time) -> Vec<&Move> {
         let own = self.polls.values().map(|it| &it.of).chain(self.grants.values().map(|it| &it.of));
         let mut moves = Vec::from_iter(self.leases.moves(now).chain(own));
         moves.sort_by_key(|it| it.id);
@@ -113,7 +114,7 @@ impl Vacancies {
         offer: &Offer,
     ) -> Result<Move, Verdict> {
         let (now, roster, topology) = (mail.now, &*coordinator.roster, coordinator.roster.topology());
-        let moving = BTreeSet::from_iter(self.moves(now).into_iter().flat_map(Move::ranks));
+        let mut moving = BTreeSet::from_iter(self.moves(now).into_iter().flat_map(Move::ranks));
         let alone = |ranks: Vec<Rank>| Vec::from_iter(ranks.into_iter().map(|rank| (rank, offer.taker)));
         let (cause, mut shares) = match &offer.purpose {
             Purpose::Spare => {
@@ -143,7 +144,7 @@ impl Vacancies {
                 // And under half of the voters, so that the log can hand over without them.
                 let epoch = &coordinator.epoch_config.epoch;
                 let (mut voters, others): (Vec<_>, Vec<_>) = ranks.partition(|&it| epoch.has_voter(it));
-                voters.truncate(((epoch.voters.len() - 1) / 2).max(1));
+                voters.truncate(most_gone(epoch.voters.len()));
                 (Cause::Return, alone([voters, others].concat()))
             }
             Purpose::Watch | Purpose::Drain { .. } => (Cause::Loss, Vec::new()),
@@ -154,12 +155,25 @@ impl Vacancies {
         }
         shares.sort_unstable();
         let member = |rank: Rank| &roster.member_infos()[rank.index()];
-        Ok(Move {
+        let returned = match &offer.purpose {
+            Purpose::Return(wanted) => topology.ranks().find(|&it| member(it).host.name == wanted[0].1),
+            _ => None,
+        };
+        // One that does not answer may be of the machine's last launcher.
+        let answers = |&rank: &Rank| !mail.channels.fails_to_answer(now, rank, PING_WAIT);
+        let seat = |(rank, taker)| {
+            Seat::new(member(rank), taker, returned.or(self.takers.rank_of(taker)).filter(answers))
+        };
+        let planned = Move {
             id: mix(mix(member(mail.me).incarnation.0 ^ offer.taker) ^ self.polled),
             epoch: coordinator.epoch_config.epoch.number,
             cause,
-            seats: shares.into_iter().map(|(rank, taker)| Seat::new(member(rank), taker)).collect(),
-        })
+            seats: shares.into_iter().map(seat).collect(),
+        };
+        moving.extend(planned.ranks());
+        let must_wait = !can_do_without(&topology.voters(), |it| moving.contains(it))
+            || self.is_in_the_way(mail, (settings, coordinator), &planned);
+        if must_wait { Err(Verdict::Polling) } else { Ok(planned) }
     }
 
     /// The ranks of each lost host that are not `moving` yet. Or those of one drained host, if no other is away: the two
@@ -170,19 +184,15 @@ impl Vacancies {
         (settings, coordinator): (&Settings, &Coordinator),
         moving: &BTreeSet<Rank>,
     ) -> (Cause, Vec<Vec<Rank>>) {
-        let (roster, topology) = (&coordinator.roster, coordinator.roster.topology());
-        let mut missed = mail.channels.suspects().clone();
-        missed.extend(coordinator.missed(mail));
-        missed.retain(|it| it.index() < topology.size());
+        let missed = missed_ranks(mail, coordinator);
         let drained = self.draining(mail.now, coordinator).find(|(_, ranks, stage)| {
             *stage == Draining::Moving && moving.is_empty() && missed.iter().all(|it| ranks.contains(it))
         });
         if let Some((_, ranks, _)) = drained {
             return (Cause::Drain, vec![ranks]);
         }
-        let hosts = BTreeSet::from_iter(missed.into_iter().map(|it| topology.host(it)));
-        let mut hosts =
-            Vec::from_iter(hosts.into_iter().map(|it| vacant_ranks(mail, roster, it, settings.timeout)));
+        let mut hosts = lost_hosts(mail, coordinator, settings.timeout);
+        hosts.retain(|ranks| !ranks.iter().any(|it| self.reserves.has_launcher(mail.now, it)));
         hosts.iter_mut().for_each(|ranks| ranks.retain(|it| !moving.contains(it)));
         hosts.retain(|ranks| !ranks.is_empty());
         (Cause::Loss, hosts)

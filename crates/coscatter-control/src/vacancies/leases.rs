@@ -1,9 +1,10 @@
 //! The leases that a voter has recorded. They outlast epochs.
 //!
 //! Invariant: none is recorded that has a rank or a holder among the ranks of another. Any two majorities share a voter,
-//! so an owner and its partner are never both given away, whoever leads.
+//! so an owner and its partner are never both given away, whoever leads. Nor do the leases together have half of the voters.
 
 use super::offer::{Cause, Move, Offer};
+use super::overlaps::can_do_without;
 use coscatter_base::{MemberInfo, Rank, Roster, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,9 +15,17 @@ pub(super) struct Lease {
     pub of: Move,
     pub recorded_at: Time,
     until: Time,
-    /// The takers that have given back their shares. The first ends the move, and the last its lease.
+    /// The move is not to go on.
+    is_revoked: bool,
+    /// The takers that have given back their shares. The first revokes the move, and the last ends its lease.
     given_back: BTreeSet<u64>,
     predecessors: Vec<MemberInfo>,
+}
+
+impl Lease {
+    fn is_held(&self) -> bool {
+        self.of.seats.iter().any(|it| !self.given_back.contains(&it.taker))
+    }
 }
 
 #[derive(Default)]
@@ -24,7 +33,7 @@ pub(super) struct Leases(BTreeMap<u64, Lease>);
 
 impl Leases {
     fn live(&self, now: Time) -> impl Iterator<Item = &Lease> {
-        self.0.values().filter(move |it| now < it.until)
+        self.0.values().filter(move |it| now < it.until && it.is_held())
     }
 
     pub fn moves(&self, now: Time) -> impl Iterator<Item = &Move> {
@@ -43,7 +52,20 @@ impl Leases {
     }
 
     pub fn is_revoked(&self, id: u64) -> bool {
-        self.0.get(&id).is_some_and(|it| !it.given_back.is_empty())
+        self.0.get(&id).is_some_and(|it| it.is_revoked)
+    }
+
+    /// The recent moves of which all shares have been given back.
+    pub fn released(&self) -> Vec<u64> {
+        self.0.values().filter(|it| !it.is_held()).map(|it| it.of.id).take(MAX_MOVES).collect()
+    }
+
+    pub fn release(&mut self, ids: &[u64]) {
+        self.0.retain(|id, _| !ids.contains(id));
+    }
+
+    pub fn revoke(&mut self, id: u64) {
+        self.0.entry(id).and_modify(|it| it.is_revoked = true);
     }
 
     /// The ranks of drained hosts that are being started elsewhere.
@@ -55,34 +77,31 @@ impl Leases {
     pub fn record(
         &mut self,
         [now, until]: [Time; 2],
-        roster: &Roster,
-        of: Move,
+        (of, predecessors): (Move, Vec<MemberInfo>),
+        voters: &[Rank],
         holders: &BTreeSet<Rank>,
     ) -> bool {
         self.0.retain(|_, it| now < it.until);
         let others = || self.moves(now).filter(|it| it.id != of.id);
         let leased = BTreeSet::from_iter(others().flat_map(Move::ranks));
-        let is_allowed = of.is_open(roster)
-            && !self.is_revoked(of.id)
+        let is_allowed = !self.is_revoked(of.id)
+            && can_do_without(voters, |voter| leased.contains(voter) || of.ranks().any(|it| it == *voter))
             && others().count() < MAX_MOVES
             && holders.is_disjoint(&leased)
             && !of.ranks().any(|it| leased.contains(&it));
         if is_allowed {
-            let predecessors = of.ranks().map(|it| roster.member_infos()[it.index()].clone()).collect();
-            let given_back = BTreeSet::new();
-            self.0.insert(of.id, Lease { of, recorded_at: now, until, given_back, predecessors });
+            let (is_revoked, given_back) = Default::default();
+            self.0.insert(of.id, Lease { of, recorded_at: now, until, is_revoked, given_back, predecessors });
         }
         is_allowed
     }
 
-    /// Gives the move, if this voter has its lease.
+    /// Gives the move, if this voter has its lease, and the taker still had its share.
     pub fn give_back(&mut self, id: u64, taker: u64) -> Option<Move> {
-        let Lease { of, given_back, .. } = self.0.get_mut(&id).filter(|it| it.of.involves(taker))?;
-        given_back.insert(taker);
-        if of.seats.iter().all(|it| given_back.contains(&it.taker)) {
-            return self.0.remove(&id).map(|it| it.of);
-        }
-        Some(of.clone())
+        let Lease { of, is_revoked, given_back, .. } =
+            self.0.get_mut(&id).filter(|it| it.of.involves(taker))?;
+        *is_revoked = true;
+        given_back.insert(taker).then(|| of.clone())
     }
 
     /// Drops the leases of the moves that are over in a new epoch, and gives the processes that those have replaced.

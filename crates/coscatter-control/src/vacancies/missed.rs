@@ -1,8 +1,10 @@
 //! Which ranks a voter takes to have neither a process nor a launcher.
 
 use super::poll::{Message, REPEAT_GAP};
+use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Host, Rank, Roster};
 use coscatter_channel::{Mail, PING_WAIT, Topic};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Whether this rank has given up `rank`. It pings one that owes no answer.
@@ -11,6 +13,19 @@ pub(super) fn is_given_up(mail: &mut Mail, rank: Rank) -> bool {
         mail.offer(rank, Topic::Vacancies, &(0u64, 0u64, Message::Ping));
     }
     mail.channels.suspects().contains(&rank)
+}
+
+/// Those that this rank has given up, and some that others know to be away.
+pub(super) fn missed_ranks(mail: &Mail, coordinator: &Coordinator) -> BTreeSet<Rank> {
+    let missed = mail.channels.suspects().iter().copied().chain(coordinator.missed(mail));
+    missed.filter(|it| it.index() < coordinator.roster.topology().size()).collect()
+}
+
+/// The vacant ranks of each host that has some.
+pub(super) fn lost_hosts(mail: &mut Mail, coordinator: &Coordinator, timeout: Duration) -> Vec<Vec<Rank>> {
+    let (roster, missed) = (&coordinator.roster, missed_ranks(mail, coordinator));
+    let hosts = BTreeSet::from_iter(missed.into_iter().map(|it| roster.topology().host(it)));
+    hosts.into_iter().map(|it| vacant_ranks(mail, roster, it, timeout)).filter(|it| !it.is_empty()).collect()
 }
 
 /// The ranks of `host` that do not answer, if none of the processes that it has on the `roster` does.

@@ -5,7 +5,8 @@
 //! It then polls:
 //!
 //! 1. the *holders*, until each block that the job keeps is on the disk of a rank that has answered;
-//! 2. the voters, once all takers have been heard again, until most have recorded a lease for the move.
+//! 2. the voters, once all takers have been heard again, until most have recorded a lease for the move. Those that any move
+//!    replaces do not count.
 //!
 //! The takers then start the ranks, which to the job is a restart. They renew the lease by the same poll until those have
 //! joined, all in one epoch. If one of them can't, all end their ranks. Leases are in memory only, since no answer depends
@@ -18,7 +19,9 @@ mod leaseholder;
 mod leases;
 mod missed;
 mod offer;
+mod overlaps;
 mod poll;
+mod reserves;
 mod restarted;
 mod seeds;
 mod takers;
@@ -37,6 +40,7 @@ use leases::Leases;
 use missed::{is_given_up, vacant_ranks};
 use offer::{Progress, Succession};
 use poll::{Message, POLL_LIFE, Poll};
+use reserves::{Poller, Reserves};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use takers::Takers;
@@ -60,6 +64,7 @@ pub(crate) struct Vacancies {
     holder: Holder,
     leases: Leases,
     drains: Drains,
+    reserves: Box<Reserves>,
     /// The rest is the leader's. These go by the moves' ids.
     polls: BTreeMap<u64, Poll>,
     grants: BTreeMap<u64, Grant>,
@@ -135,10 +140,15 @@ impl Vacancies {
             return Reply { verdict: Verdict::Closed, ..reply };
         }
         self.take_back(offer);
-        let is_leader = coordinator.leader() == Some(mail.me);
+        self.release_dead_takers(mail, settings, roster);
+        let is_leader = self.leads(mail, coordinator);
         if is_leader {
             self.advance_polls(mail, coordinator, offer);
         }
+        let lacks_voters = self.reserves.poller != Poller::Leader;
+        let is_blocked = (is_leader || lacks_voters) && self.clear_the_way(mail, (settings, coordinator));
+        self.reserves.hear_offer(mail.now, offer, roster);
+        let is_held_back = self.reserves.holds_back(mail, settings, offer);
         reply.verdict = match &offer.purpose {
             Purpose::Drain { host, at_once } => {
                 self.drains.hear(mail.now, coordinator, offer.taker, (host, *at_once));
@@ -150,7 +160,9 @@ impl Vacancies {
             {
                 Verdict::Free(free)
             }
+            _ if is_blocked => Verdict::Polling,
             _ if is_leader => self.lead(mail, (settings, coordinator), offer),
+            _ if is_held_back => Verdict::Polling,
             _ if self.is_calm(mail, coordinator) => Verdict::NoVacancy,
             _ => Verdict::Undecided,
         };
@@ -163,14 +175,22 @@ impl Vacancies {
         reply
     }
 
+    fn leads(&self, mail: &Mail, coordinator: &Coordinator) -> bool {
+        coordinator.leader() == Some(mail.me) || self.reserves.poller == Poller::StandIn
+    }
+
     fn is_calm(&self, mail: &Mail, coordinator: &Coordinator) -> bool {
         coordinator.missed(mail).is_empty() && self.drains.ranks(mail.now, coordinator).is_empty()
     }
 
+    fn stop_granting(&mut self, id: u64) {
+        self.polls.remove(&id);
+        self.grants.remove(&id);
+    }
+
     fn take_back(&mut self, offer: &Offer) {
         for &(id, has_failed) in &offer.given_back {
-            self.polls.remove(&id);
-            self.grants.remove(&id);
+            self.stop_granting(id);
             let ended = self.leases.give_back(id, offer.taker);
             ended
                 .filter(|it| has_failed && it.cause == Cause::Drain)
@@ -210,11 +230,10 @@ impl Vacancies {
         };
         // Too few voters have recorded these, or the leader has changed. Only their takers can say that they are void.
         let last_chance = POLL_LIFE + GRANT_LIFE + 3 * offer.gap(roster.topology().size());
-        let unclaimed =
-            self.leases.untaken(now, offer).filter(|it| match coordinator.leader() == Some(mail.me) {
-                true => !self.polls.contains_key(&it.of.id) && !self.grants.contains_key(&it.of.id),
-                false => now >= it.recorded_at + last_chance,
-            });
+        let unclaimed = self.leases.untaken(now, offer).filter(|it| match self.leads(mail, coordinator) {
+            true => !self.polls.contains_key(&it.of.id) && !self.grants.contains_key(&it.of.id),
+            false => now >= it.recorded_at + last_chance,
+        });
         offer
             .taken
             .iter()
@@ -303,15 +322,19 @@ impl Vacancies {
             }
             (Message::Request(asked, holders, is_renewal), Some(coordinator)) if coordinator.keeps_log() => {
                 let (roster, span) = (&coordinator.roster, [mail.now, mail.now + lease_time(settings)]);
-                if (is_renewal || is_called_for(mail, settings, roster, &asked))
-                    && self.leases.record(span, roster, asked, &holders)
+                self.release_dead_takers(mail, settings, roster);
+                if asked.is_open(roster)
+                    && (is_renewal || is_called_for(mail, settings, roster, &asked))
+                    && let predecessors = asked.predecessors(roster)
+                    && self.leases.record(span, (asked, predecessors), &roster.topology().voters(), &holders)
                 {
                     mail.offer(from, Topic::Vacancies, &(id, number, Message::Recorded));
                 }
             }
             (Message::Recorded, Some(coordinator)) => {
+                let leased = self.leases.ranks(mail.now);
                 let poll = self.standing_poll(mail, (settings, coordinator), id, number);
-                if poll.is_some_and(|poll| poll.hear_voter(coordinator, from))
+                if poll.is_some_and(|poll| poll.hear_voter(coordinator, from, leased))
                     && let Some(Poll { of, began, gap, .. }) = self.polls.remove(&id)
                 {
                     let (at, until) = (mail.now, began + lease_time(settings));
@@ -320,6 +343,9 @@ impl Vacancies {
             }
             // This rank has restarted, or is no voter any more.
             (Message::Holds(_) | Message::Request(..) | Message::Recorded | Message::Ping, _) => {}
+            (Message::Hail | Message::Here | Message::Petition(_), _) => {
+                return Err(Malformed("a post on a channel"));
+            }
         }
         Ok(())
     }

@@ -83,6 +83,8 @@ pub(super) struct Seat {
     pub store: u64,
     pub host: String,
     pub taker: u64,
+    /// A rank that the taker was running in that epoch.
+    pub beside: Option<Rank>,
 }
 
 /// What a rank says to an [`Offer`].
@@ -111,7 +113,7 @@ pub enum Verdict {
     NoVacancy,
     /// Ranks may be about to move, so an offer should come again soon.
     Undecided,
-    /// The leader is working on this very offer.
+    /// The leader is working on this very offer, or it must wait for another move.
     Polling,
     /// No holder of this rank's blocks has answered that it has them all.
     NoHolder(Rank),
@@ -151,7 +153,7 @@ pub enum Draining {
 pub(super) enum Progress {
     /// Its lease lasts so long from the offer.
     Renewed(Duration),
-    /// Another taker has given back its share, or the move is over without this one's.
+    /// Another taker has given back its share, the move must give way to a takeover, or it is over without this share.
     Revoked,
     /// An epoch has begun with successors for this share.
     Filled,
@@ -227,9 +229,9 @@ impl Process {
 }
 
 impl Seat {
-    pub fn new(old: &MemberInfo, taker: u64) -> Seat {
+    pub fn new(old: &MemberInfo, taker: u64, beside: Option<Rank>) -> Seat {
         let MemberInfo { rank, incarnation, store, .. } = *old;
-        Seat { rank, incarnation, store, host: old.host.name.clone(), taker }
+        Seat { rank, incarnation, store, host: old.host.name.clone(), taker, beside }
     }
 
     pub fn is_unchanged(&self, roster: &Roster) -> bool {
@@ -246,6 +248,11 @@ impl Seat {
 impl Move {
     pub(super) fn ranks(&self) -> impl Iterator<Item = Rank> {
         self.seats.iter().map(|it| it.rank)
+    }
+
+    /// The processes that it replaces, if it is open on this `roster`.
+    pub(super) fn predecessors(&self, roster: &Roster) -> Vec<MemberInfo> {
+        self.ranks().map(|it| roster.member_infos()[it.index()].clone()).collect()
     }
 
     pub(super) fn share(&self, taker: u64) -> impl Iterator<Item = &Seat> {

@@ -2,6 +2,8 @@
 
 use super::holder::Question;
 use super::offer::Move;
+use super::overlaps::can_do_without;
+use super::reserves::Petition;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Time};
 use coscatter_channel::{Mail, Topic};
@@ -23,6 +25,10 @@ pub(super) enum Message {
     Recorded,
     /// The channel's acknowledgement is the answer.
     Ping,
+    /// The rest go only by post: a ping, its answer, and a request to a voter that has restarted.
+    Hail,
+    Here,
+    Petition(Petition),
 }
 
 pub(super) struct Poll {
@@ -37,7 +43,7 @@ pub(super) struct Poll {
     /// The owners whose blocks nobody has vouched for, each with those who could.
     pub unheld: BTreeMap<Rank, Vec<Rank>>,
     leaving: BTreeSet<Rank>,
-    holders: BTreeSet<Rank>,
+    pub holders: BTreeSet<Rank>,
     votes: BTreeSet<Rank>,
     repeat_at: Time,
     /// How often the holders that have restarted have been asked.
@@ -112,11 +118,18 @@ impl Poll {
         }
     }
 
-    /// True once most voters have recorded the lease.
-    pub fn hear_voter(&mut self, coordinator: &Coordinator, voter: Rank) -> bool {
-        let epoch = &coordinator.epoch_config.epoch;
+    /// True once most voters have recorded the lease, not counting those that it replaces, or that are `leased`.
+    pub fn hear_voter(&mut self, coordinator: &Coordinator, voter: Rank, mut leased: BTreeSet<Rank>) -> bool {
+        let voters = coordinator.roster.topology().voters();
         self.votes.insert(voter);
-        self.votes.iter().filter(|&&it| epoch.has_voter(it)).count() > epoch.voters.len() / 2
+        leased.extend(self.of.ranks());
+        voters.iter().filter(|it| self.votes.contains(it)).count() > voters.len() / 2
+            && can_do_without(&voters, |it| leased.contains(it) || !self.votes.contains(it))
+    }
+
+    /// Whether it is the voters' turn, and this one has not voted.
+    pub fn awaits(&self, voter: Rank) -> bool {
+        self.unheld.is_empty() && self.unheard.is_empty() && !self.votes.contains(&voter)
     }
 
     fn send(&mut self, mail: &mut Mail, coordinator: &Coordinator) {
@@ -124,11 +137,8 @@ impl Poll {
         let mut send =
             |to, message: Message| mail.offer(to, Topic::Vacancies, &(self.of.id, self.number, message));
         self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
-        if self.unheld.is_empty() && self.unheard.is_empty() {
-            let voters = coordinator.epoch_config.epoch.voters.iter();
-            for (voter, _) in voters.filter(|it| !self.votes.contains(&it.0)) {
-                send(*voter, Message::Request(self.of.clone(), self.holders.clone(), self.is_renewal));
-            }
+        for (voter, _) in coordinator.epoch_config.epoch.voters.iter().filter(|it| self.awaits(it.0)) {
+            send(*voter, Message::Request(self.of.clone(), self.holders.clone(), self.is_renewal));
         }
     }
 }

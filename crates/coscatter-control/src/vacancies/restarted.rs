@@ -7,11 +7,11 @@ use super::poll::Message;
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Directory;
 use coscatter_base::codec::{decode, encode};
-use coscatter_base::{BlockId, Rank, Time};
+use coscatter_base::{BlockId, MemberInfo, Rank, Settings, Time};
 use coscatter_channel::Mail;
 use std::time::Duration;
 
-const POST_GAP: Duration = Duration::from_millis(250);
+pub(super) const POST_GAP: Duration = Duration::from_millis(250);
 
 impl Vacancies {
     /// Repeats by post what the polls have asked in vain.
@@ -35,15 +35,29 @@ impl Vacancies {
         }
     }
 
-    /// The answer to a post, if that is a question.
-    pub fn answer_post(
+    /// Takes in a post, unless it is an answer that a channel could have brought too.
+    pub fn take_post(
         &mut self,
-        now: Time,
-        bytes: &[u8],
+        (now, settings): (Time, &Settings),
+        directory: &mut Directory,
+        (from, bytes): (&MemberInfo, &[u8]),
+        has_joined: bool,
         is_settled: impl Fn(BlockId) -> bool,
-    ) -> Option<Vec<u8>> {
-        let (id, number, message): (u64, u64, Message) = decode(bytes).ok()?;
-        let Message::Ask(question) = message else { return None };
-        Some(encode(&(id, number, Message::Holds(self.holder.answer(now, question, is_settled)))))
+    ) -> bool {
+        let Ok((id, number, message)) = decode::<(u64, u64, Message)>(bytes) else { return false };
+        let answer = match message {
+            Message::Ask(question) => Some(Message::Holds(self.holder.answer(now, question, is_settled))),
+            Message::Hail => Some(Message::Here),
+            Message::Here => {
+                self.reserves.hear(now, from.rank);
+                None
+            }
+            Message::Petition(petition) => (!has_joined
+                && self.hear_petition((now, settings), directory, petition))
+            .then_some(Message::Recorded),
+            Message::Holds(_) | Message::Request(..) | Message::Recorded | Message::Ping => return false,
+        };
+        answer.into_iter().for_each(|it| directory.post_poll(from, encode(&(id, number, it))));
+        true
     }
 }

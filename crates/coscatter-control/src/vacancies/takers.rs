@@ -51,6 +51,11 @@ impl Takers {
         }
     }
 
+    /// A rank of the absorber that has this `name`.
+    pub fn rank_of(&self, name: u64) -> Option<Rank> {
+        if let Kind::Absorber(own) = self.0.get(&name)?.kind { Some(own) } else { None }
+    }
+
     fn spares(&self, now: Time) -> impl Iterator<Item = (u64, usize)> {
         self.0.iter().filter_map(move |(&name, it)| match it.kind {
             Kind::Spare(room) if now < it.until => Some((name, room)),

@@ -9,9 +9,10 @@ use coscatter_base::{BlockId, Rank, Roster, Stop, Time};
 use coscatter_control::{Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The latest epoch that any launcher or command has heard of.
-pub(super) struct Voters {
+pub(crate) struct Voters {
     pub epoch: u64,
     pub addresses: Vec<SocketAddr>,
 }
@@ -36,14 +37,14 @@ impl Voters {
 
 /// What goes wrong with the next share that any launcher takes.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Mishap {
+pub(crate) enum Mishap {
     /// The launcher ends when it has started only one rank.
     Dies,
     /// The program ends before it joins.
     Fails,
 }
 
-pub(super) struct Launcher {
+pub(crate) struct Launcher {
     pub machine: usize,
     purpose: Purpose,
     leases: Leaseholder,
@@ -53,6 +54,8 @@ pub(super) struct Launcher {
     /// The ranks that it has yet to start, and when.
     late: Vec<(Rank, Time)>,
     mishap: Option<(Mishap, Rank, Time)>,
+    /// How long its program takes to start under a lease, unless the seed decides.
+    pub load_time: Option<Duration>,
     pub has_ended: bool,
     /// How many shares it has been granted.
     pub grants: u32,
@@ -69,6 +72,7 @@ impl Launcher {
             members: BTreeMap::new(),
             late: Vec::new(),
             mishap: None,
+            load_time: None,
             has_ended: false,
             grants: 0,
         }
@@ -121,6 +125,11 @@ impl Launcher {
             );
         }
         Ok(is_busy || matches!(self.purpose(job), Purpose::Return(_)))
+    }
+
+    /// Whether it has a lease for `rank`.
+    pub fn is_replacing(&self, rank: Rank) -> bool {
+        self.leases.is_joining(rank)
     }
 
     pub fn end(&mut self, job: &mut Job) {
@@ -177,7 +186,8 @@ impl Launcher {
         self.kill(job, ranks);
         self.grants += 1;
         let (now, is_varied) = (job.agenda.now, job.scenario.fault_mix.has_drains());
-        let mut soon = || if is_varied { now + job.agenda.rng.any_scale(ms(8000)) } else { now };
+        let load_time = self.load_time.or((!is_varied).then_some(Duration::ZERO));
+        let mut soon = || now + load_time.unwrap_or_else(|| job.agenda.rng.any_scale(ms(8000)));
         let late = Vec::from_iter(ranks.iter().map(|&rank| (rank, soon())));
         self.mishap = mishap.map(|it| (it, ranks[0], soon())).or(self.mishap);
         match mishap {

@@ -5,7 +5,7 @@ mod callers;
 mod crash_in_recovery;
 mod drain;
 mod faults;
-mod launcher;
+pub(crate) mod launcher;
 mod moves;
 mod partition;
 mod spares;

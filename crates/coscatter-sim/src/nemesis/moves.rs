@@ -1,9 +1,11 @@
-//! Moves that are called off, fail, or are followed by a host's return. Every machine has a launcher, and nobody steps in.
+//! Moves that are called off, fail, overlap, or are followed by a host's return. Every machine has a launcher, and nobody
+//! steps in, unless a lost machine has the last copy of a block.
 //!
-//! Invariant: each story ends, with commits, and with no lost block. No launcher is granted ranks without a cause.
+//! Invariant: each story ends, with commits, and with no lost block. No launcher is granted ranks without a cause, nor
+//! unless most voters stay: those that no launcher is replacing, and that were not lost before it asked.
 
 use super::drain::Drain;
-use super::launcher::{Launcher, Mishap, Voters};
+use super::launcher::{Launcher, Mishap, Voters, kept_blocks};
 use super::spares::{OFFER_GAP, new_spare};
 use super::{Nemesis, Step};
 use crate::agenda::{Draw, ms};
@@ -23,6 +25,11 @@ enum Plot {
     DrainedHostReturns,
     AbsorbedHostReturns,
     AbsorberReboots,
+    ReturnAfterLoss,
+    DrainAfterLoss,
+    LossInReturn,
+    LossInDrain,
+    TwoReturn,
 }
 
 /// A step of a plot. Each waits until it is done.
@@ -33,9 +40,14 @@ enum Act {
     DrainUntilGrant,
     DrainUntilExit,
     Crash(usize),
+    /// A crash after which the machine's ports are silent.
+    Unplug(usize),
+    Wait(Duration),
     AwaitCommit,
-    /// The victim runs its command again.
-    Return,
+    /// The machine runs its command again.
+    Return(usize),
+    /// The last launcher that has started gets a lease.
+    AwaitGrant,
     /// A machine that has absorbed ranks starts again, with only its own.
     RebootAbsorber,
     /// All leases and drains run out.
@@ -45,7 +57,8 @@ enum Act {
 pub(super) struct Story {
     plot: Plot,
     acts: VecDeque<Act>,
-    victim: usize,
+    /// The machine that is lost beside the drain or the return.
+    lost: Option<usize>,
     /// By rank, as the story began.
     places: Vec<usize>,
     launchers: Vec<Launcher>,
@@ -54,6 +67,8 @@ pub(super) struct Story {
     mishap: Option<Mishap>,
     /// Since the last disturbance: the first round that can have begun, and the time.
     after: (Round, Time),
+    /// When the last act was done.
+    acted_at: Time,
     deadline: Time,
 }
 
@@ -67,6 +82,10 @@ impl Nemesis {
             let voters = topology.voters();
             2 * voters.iter().filter(|it| machines.contains(&places[it.index()])).count() < voters.len()
         };
+        // The job can do without it, and if possible not without the victim as well.
+        let mut others = Vec::from_iter(places.iter().copied().filter(|&it| it != victim && can_lack(&[it])));
+        job.agenda.rng.shuffle(&mut others);
+        let other = others.into_iter().min_by_key(|&it| can_lack(&[victim, it])).unwrap_or(victim);
         use {Act::*, Plot::*};
         let plots = [
             CalledOff,
@@ -77,19 +96,30 @@ impl Nemesis {
             AbsorbedHostReturns,
             AbsorberReboots,
         ];
-        let plot = match job.agenda.rng.pick(&plots) {
+        let overlaps = [ReturnAfterLoss, DrainAfterLoss, LossInReturn, LossInDrain, TwoReturn];
+        let plots = if other != victim && job.agenda.rng.bool() { &overlaps[..] } else { &plots };
+        let plot = match job.agenda.rng.pick(plots) {
             _ if !can_lack(&[victim]) => CalledOff,
             HolderDiesInDrain if !can_lack(&[victim, holder]) => SpareDies,
             plot => plot,
         };
+        let loss = if job.agenda.rng.bool() { &[Unplug(other)][..] } else { &[Crash(other)] };
+        let wait = Wait(job.agenda.rng.any_scale(ms(8000)));
         let acts = match plot {
             CalledOff => vec![Whisper],
             SpareDies => vec![DrainUntilGrant],
             ShareFails => vec![DrainUntilExit],
             HolderDiesInDrain => vec![DrainUntilGrant, Crash(holder)],
-            DrainedHostReturns => vec![DrainUntilExit, Return],
-            AbsorbedHostReturns => vec![Crash(victim), AwaitCommit, Return],
+            DrainedHostReturns => vec![DrainUntilExit, Return(victim)],
+            AbsorbedHostReturns => vec![Crash(victim), AwaitCommit, Return(victim)],
             AbsorberReboots => vec![Crash(victim), AwaitCommit, RebootAbsorber],
+            ReturnAfterLoss => [&[Crash(victim), AwaitCommit], loss, &[wait, Return(victim)]].concat(),
+            DrainAfterLoss => [loss, &[wait, DrainUntilExit]].concat(),
+            LossInReturn => [&[Crash(victim), AwaitCommit, Return(victim), AwaitGrant, wait], loss].concat(),
+            LossInDrain => [&[DrainUntilGrant, wait], loss].concat(),
+            TwoReturn => {
+                vec![Crash(victim), AwaitCommit, Crash(other), AwaitCommit, Return(victim), Return(other)]
+            }
         };
         job.say(1, || format!("nemesis: {plot:?} with machine {victim} of {places:?}"));
         let absorbs = matches!(plot, ShareFails | AbsorbedHostReturns | AbsorberReboots);
@@ -117,7 +147,8 @@ impl Nemesis {
         self.story = Some(Story {
             plot,
             acts: acts.into_iter().chain([Rest, AwaitCommit]).collect(),
-            victim,
+            lost: matches!(plot, ReturnAfterLoss | DrainAfterLoss | LossInReturn | LossInDrain)
+                .then_some(other),
             places,
             launchers,
             voters: Voters::of(roster),
@@ -126,6 +157,7 @@ impl Nemesis {
                 .then_some(Mishap::Dies)
                 .or((plot == ShareFails).then_some(Mishap::Fails)),
             after: (Round(0), job.agenda.now),
+            acted_at: job.agenda.now,
             deadline: job.agenda.now
                 + 12 * job.scenario.timeout
                 + ms(60_000)
@@ -137,16 +169,20 @@ impl Nemesis {
 
     pub(super) fn tell_story(&mut self, job: &mut Job) -> Result<()> {
         let Some(story) = &mut self.story else { return Ok(()) };
-        let mut is_disturbed = false;
+        let (mut is_disturbed, grants) = (false, story.grants());
         for launcher in &mut story.launchers {
             is_disturbed |= launcher.run(job, &mut story.voters, &mut story.mishap)?;
         }
+        if story.grants() > grants {
+            story.check_majority(job)?;
+        }
+        story.bring_back_last_holder(job);
         let Some(&act) = story.acts.front() else {
             self.plan(job, Duration::ZERO, Step::Aim);
             return Ok(());
         };
         if story.act(job, act)? {
-            (_, is_disturbed) = (story.acts.pop_front(), true);
+            (_, is_disturbed, story.acted_at) = (story.acts.pop_front(), true, job.agenda.now);
         }
         if is_disturbed {
             let decided = job.judge.witnesses.iter().map(|it| it.decided).max().unwrap_or_default();
@@ -159,9 +195,54 @@ impl Nemesis {
 }
 
 impl Story {
+    fn grants(&self) -> u32 {
+        self.launchers.iter().map(|it| it.grants).sum()
+    }
+
+    fn check_majority(&self, job: &Job) -> Result<()> {
+        let mut rosters = job.processes.iter().rev().filter_map(|it| it.roster.as_ref());
+        let roster = rosters.find(|it| Voters::of(it).addresses == self.voters.addresses);
+        let voters = roster.map(|it| it.topology().voters()).unwrap_or_default();
+        let lost_first =
+            self.lost.filter(|_| matches!(self.plot, Plot::ReturnAfterLoss | Plot::DrainAfterLoss));
+        let is_gone = |voter: &&Rank| {
+            let machine = job.judge.enrolled[voter.index()].map(|pid| job.net.ends[pid].machine);
+            self.launchers.iter().any(|it| match it.has_ended {
+                true => machine == Some(it.machine) && machine == lost_first,
+                false => it.is_replacing(**voter),
+            })
+        };
+        let gone = Vec::from_iter(voters.iter().filter(is_gone));
+        ensure!(
+            gone.is_empty() || 2 * gone.len() < voters.len(),
+            "promise 28: a lease in {:?} leaves the voters {voters:?} without {gone:?}",
+            self.plot
+        );
+        Ok(())
+    }
+
+    /// A successor may join, and lose its fellow holder before it has fetched their blocks. No takeover is promised then.
+    fn bring_back_last_holder(&mut self, job: &mut Job) {
+        let is_last = |lost: &mut usize| {
+            let counts = |&pid: &usize| {
+                job.net.ends[pid].machine != *lost
+                    && (job.processes[pid].node.is_some() || job.judge.enrolled.contains(&Some(pid)))
+            };
+            let disks = || (0..job.processes.len()).filter(counts).map(|pid| &job.processes[pid].disk.image);
+            kept_blocks(job).iter().any(|id| !disks().any(|it| it.sealed.contains_key(id)))
+        };
+        if job.agenda.now > self.acted_at + 3 * job.scenario.timeout + ms(20_000)
+            && let Some(machine) = self.lost.take_if(is_last)
+        {
+            job.say(1, || format!("machine {machine} comes back with the last copy of a block"));
+            job.net.machines[machine].is_down = false;
+            self.reboot(job, machine);
+        }
+    }
+
     /// True once it is done.
     fn act(&mut self, job: &mut Job, act: Act) -> Result<bool> {
-        let grants: u32 = self.launchers.iter().map(|it| it.grants).sum();
+        let grants = self.grants();
         ensure!(
             self.plot != Plot::DrainedHostReturns || grants <= 2,
             "promise 28: a finished drain has come back"
@@ -174,16 +255,16 @@ impl Story {
             Act::DrainUntilGrant => return Ok(grants > 0 || self.drain.ask(job, &mut self.voters)?),
             Act::DrainUntilExit => return self.drain.ask(job, &mut self.voters),
             Act::Crash(machine) => self.crash(job, machine),
+            Act::Unplug(machine) => {
+                job.net.machines[machine].is_down = true;
+                self.crash(job, machine);
+            }
+            Act::Wait(time) => return Ok(job.agenda.now >= self.acted_at + time),
+            Act::AwaitGrant => return Ok(self.launchers.last().is_some_and(|it| it.grants > 0)),
             Act::AwaitCommit => {
                 return Ok(job.judge.witnesses.iter().all(|it| it.is_alive && it.committed > self.after.0));
             }
-            Act::Return => {
-                let own = self
-                    .ranks_of(self.victim)
-                    .map(|rank| (rank, job.scenario.host_name(self.victim)))
-                    .collect();
-                self.reboot(job, self.victim, Purpose::Return(own));
-            }
+            Act::Return(machine) => self.reboot(job, machine),
             Act::RebootAbsorber => {
                 let voters = Vec::from_iter(
                     self.voters.addresses.iter().filter_map(|&it| job.net.listener(job.agenda.now, it)),
@@ -199,9 +280,7 @@ impl Story {
                     .map(|it| it.machine)
                     .find(|&it| is_minor(it))
                 {
-                    let own =
-                        self.ranks_of(machine).map(|rank| (rank, job.scenario.host_name(machine))).collect();
-                    self.reboot(job, machine, Purpose::Return(own));
+                    self.reboot(job, machine);
                 }
             }
             Act::Rest => {
@@ -222,9 +301,10 @@ impl Story {
         self.launchers.iter_mut().filter(|it| it.machine == machine).for_each(|it| it.end(job));
     }
 
-    fn reboot(&mut self, job: &mut Job, machine: usize, purpose: Purpose) {
+    fn reboot(&mut self, job: &mut Job, machine: usize) {
         self.crash(job, machine);
-        let offer = Offer::new(job.agenda.rng.u64(..), 1, purpose);
+        let own = self.ranks_of(machine).map(|rank| (rank, job.scenario.host_name(machine))).collect();
+        let offer = Offer::new(job.agenda.rng.u64(..), 1, Purpose::Return(own));
         self.launchers.push(Launcher::new(job, machine, offer));
     }
 

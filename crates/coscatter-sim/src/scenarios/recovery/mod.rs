@@ -7,6 +7,7 @@ mod copies;
 mod doubts;
 mod forks;
 mod halves;
+mod leases;
 mod leftovers;
 mod moves;
 mod newcomers;

@@ -1,0 +1,74 @@
+//! How a move stands to the other moves, and to the hosts that are lost.
+//!
+//! A successor shuts out its predecessor as it starts, but joins only once every rank has a process. Until then the job
+//! must do without both: for the next lease, and for the quorum of stores that the next epoch needs.
+//!
+//! Invariant: a lease is granted or renewed only on the word of a majority of voters that no move replaces. A drain or a
+//! return can wait, so it gives way to the takeover of a host that is lost after that.
+
+use super::Vacancies;
+use super::missed::{lost_hosts, missed_ranks, vacant_ranks};
+use super::offer::{Cause, Move};
+use crate::commit::coordinator::Coordinator;
+use coscatter_base::{Rank, Roster, Settings};
+use coscatter_channel::{Health, Mail};
+use std::collections::BTreeSet;
+
+/// How many of so many `voters` can be gone at once: under half. Of one or two that would be none, and no move could be made.
+pub(super) fn most_gone(voters: usize) -> usize {
+    (voters.saturating_sub(1) / 2).max(1)
+}
+
+pub(super) fn can_do_without(voters: &[Rank], is_gone: impl Fn(&Rank) -> bool) -> bool {
+    voters.iter().filter(|it| is_gone(it)).count() <= most_gone(voters.len())
+}
+
+impl Vacancies {
+    /// Whether a drain or a return takes voters or holders that the takeover of a lost host needs.
+    pub(super) fn is_in_the_way(
+        &self,
+        mail: &mut Mail,
+        (settings, coordinator): (&Settings, &Coordinator),
+        of: &Move,
+    ) -> bool {
+        if of.cause == Cause::Loss {
+            return false;
+        }
+        let (topology, own) = (coordinator.roster.topology(), BTreeSet::from_iter(of.ranks()));
+        let lost = &BTreeSet::from_iter(lost_hosts(mail, coordinator, settings.timeout).concat()) - &own;
+        let mut gone = missed_ranks(mail, coordinator);
+        let shares_copies = |&rank: &Rank| {
+            topology.primaries(rank).into_iter().chain(topology.partner(rank)).any(|it| lost.contains(&it))
+        };
+        let takes_a_holder = own.difference(&gone).any(shares_copies);
+        gone.extend(self.moves(mail.now).into_iter().flat_map(Move::ranks).chain(&own | &lost));
+        takes_a_holder || !(lost.is_empty() || can_do_without(&topology.voters(), |it| gone.contains(it)))
+    }
+
+    /// Revokes those moves. Their leases stand until the takers have ended the successors, and this says whether any does.
+    pub(super) fn clear_the_way(&mut self, mail: &mut Mail, job: (&Settings, &Coordinator)) -> bool {
+        let in_the_way = self.moves(mail.now).into_iter().filter(|it| self.is_in_the_way(mail, job, it));
+        let ids = Vec::from_iter(in_the_way.map(|it| it.id));
+        for &id in &ids {
+            self.stop_granting(id);
+            self.leases.revoke(id);
+        }
+        self.leases.moves(mail.now).any(|it| ids.contains(&it.id))
+    }
+
+    /// Gives back the shares of the takers that have died with their hosts. A host that is only silent may yet start its share.
+    pub(super) fn release_dead_takers(&mut self, mail: &mut Mail, settings: &Settings, roster: &Roster) {
+        let seats = self.leases.moves(mail.now).flat_map(|of| of.seats.iter().map(|seat| (of.id, seat)));
+        for (id, taker, rank) in
+            BTreeSet::from_iter(seats.filter_map(|(id, it)| Some((id, it.taker, it.beside?))))
+        {
+            let is_dead = rank.index() < roster.topology().size()
+                && vacant_ranks(mail, roster, roster.topology().host(rank), settings.timeout).contains(&rank)
+                && mail.channels.health(mail.now, rank) == Health::Gone;
+            if is_dead {
+                self.stop_granting(id);
+                self.leases.give_back(id, taker);
+            }
+        }
+    }
+}

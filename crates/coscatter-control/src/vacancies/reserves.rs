@@ -1,0 +1,171 @@
+//! A takeover in a job whose running voters are no majority, because others have restarted.
+//!
+//! Those cannot join before the lost host is replaced, so the log has no leader until then. They are *reserves*, if they have
+//! their stores: the first voter that runs polls in the leader's place, and asks them for their votes by post.
+//!
+//! A reserve votes only for ranks that it has itself hailed in vain for a whole timeout. It has forgotten its predecessor's
+//! leases, so it does not vote before those have run out.
+
+use super::missed::{is_given_up, missed_ranks};
+use super::offer::{Cause, Move, Offer, Purpose};
+use super::poll::{Message, POLL_LIFE};
+use super::restarted::POST_GAP;
+use super::{Vacancies, lease_time};
+use crate::commit::coordinator::Coordinator;
+use crate::membership::directory::Directory;
+use coscatter_base::codec::encode;
+use coscatter_base::{MemberInfo, Rank, Roster, Settings, Time};
+use coscatter_channel::Mail;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A request for a lease, with what a voter that has joined would take from its roster.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Petition {
+    of: Move,
+    holders: BTreeSet<Rank>,
+    is_renewal: bool,
+    voters: Vec<Rank>,
+    predecessors: Vec<MemberInfo>,
+    /// The moves that their takers have given back. No offer reaches a reserve.
+    released: Vec<u64>,
+}
+
+/// Who can poll for leases, as one voter sees it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Poller {
+    /// The log has a leader, or enough running voters to elect one.
+    #[default]
+    Leader,
+    /// This voter, with the reserves.
+    StandIn,
+    /// Another stand-in, or nobody.
+    Unknown,
+}
+
+#[derive(Default)]
+pub(super) struct Reserves {
+    pub poller: Poller,
+    /// Without a leader: the ranks that have been given up, and have been started again on their stores.
+    restarted: BTreeSet<Rank>,
+    /// Who has last had a lease for a return, and until when the ranks that it shut out may be taken back.
+    returning: Option<(u64, Time)>,
+    post_at: Time,
+    /// When the launcher of each stopped rank has last said that it would start it again.
+    claimed: BTreeMap<Rank, Time>,
+    /// When each reserve has last answered.
+    answered: BTreeMap<Rank, Time>,
+    /// On a reserve: when it has first and last hailed each rank that has not answered since.
+    hailed: BTreeMap<Rank, [Time; 2]>,
+}
+
+impl Reserves {
+    /// Whether a stand-in knows that the host of `rank` has a launcher. A lease would only keep that from starting its ranks.
+    pub fn has_launcher(&self, now: Time, rank: &Rank) -> bool {
+        self.poller == Poller::StandIn
+            && (self.answered.contains_key(rank)
+                || self.claimed.get(rank).is_some_and(|&at| now < at + POLL_LIFE))
+    }
+
+    pub fn hear_offer(&mut self, now: Time, offer: &Offer, roster: &Roster) {
+        self.claimed.extend(offer.stopped.iter().filter(|it| it.is_on(roster)).map(|it| (it.rank(), now)));
+    }
+
+    /// Whether a returning launcher is to be told to wait. If it hears from no leader, it starts its ranks unasked.
+    pub fn holds_back(&mut self, mail: &mut Mail, settings: &Settings, offer: &Offer) -> bool {
+        if offer.taken.iter().any(|it| it.cause == Cause::Return) {
+            self.returning = Some((offer.taker, mail.now + lease_time(settings)));
+        }
+        let Purpose::Return(wanted) = &offer.purpose else { return false };
+        self.poller != Poller::Leader
+            && (self.returning.is_some_and(|(taker, until)| taker == offer.taker && mail.now < until)
+                || wanted.iter().all(|it| self.restarted.contains(&it.0) || !is_given_up(mail, it.0)))
+    }
+
+    pub fn hear(&mut self, now: Time, rank: Rank) {
+        self.hailed.remove(&rank);
+        self.answered.insert(rank, now);
+    }
+}
+
+impl Vacancies {
+    /// Finds out who can poll. A stand-in asks the reserves for the votes that its polls lack.
+    pub fn call_reserves(&mut self, mail: &Mail, coordinator: &Coordinator, directory: &mut Directory) {
+        let (now, voters, reserves) = (mail.now, &coordinator.epoch_config.epoch.voters, &mut self.reserves);
+        let successor = |rank: Rank| {
+            let enrolled = mail.channels.roster().and_then(|it| it.member_infos().get(rank.index()));
+            directory
+                .newcomer(rank)
+                .or(enrolled)
+                .filter(|&it| *it != coordinator.roster.member_infos()[rank.index()])
+        };
+        let runs = |&rank: &Rank| {
+            rank == mail.me || !(mail.channels.suspects().contains(&rank) || successor(rank).is_some())
+        };
+        let running = Vec::from_iter(voters.iter().map(|it| it.0).filter(runs));
+        if !coordinator.keeps_log()
+            || 2 * running.len() > voters.len()
+            || coordinator.leader().iter().any(runs)
+        {
+            (reserves.poller, reserves.answered) = Default::default();
+            return;
+        }
+        let restarted = voters
+            .iter()
+            .filter_map(|&(rank, store)| successor(rank).filter(|it| it.store == store).cloned());
+        let restarted = Vec::from_iter(restarted);
+        let is_in_place = |&rank: &Rank| {
+            successor(rank)
+                .is_some_and(|it| it.store == coordinator.roster.member_infos()[rank.index()].store)
+        };
+        reserves.restarted = missed_ranks(mail, coordinator).into_iter().filter(is_in_place).collect();
+        reserves
+            .answered
+            .retain(|&rank, at| now < *at + POLL_LIFE && restarted.iter().any(|it| it.rank == rank));
+        let is_first = running.first() == Some(&mail.me);
+        let has_majority = 2 * (running.len() + reserves.answered.len()) > voters.len();
+        reserves.poller = if is_first && has_majority { Poller::StandIn } else { Poller::Unknown };
+        if !is_first || now < reserves.post_at {
+            return;
+        }
+        reserves.post_at = now + POST_GAP;
+        if !has_majority {
+            directory.ask_seeds(now);
+        }
+        for reserve in &restarted {
+            directory.post_poll(reserve, encode(&(0u64, 0u64, Message::Hail)));
+            for poll in self.polls.values().filter(|it| it.of.cause == Cause::Loss && it.awaits(reserve.rank))
+            {
+                let petition = Petition {
+                    of: poll.of.clone(),
+                    holders: poll.holders.clone(),
+                    is_renewal: poll.is_renewal,
+                    voters: coordinator.roster.topology().voters(),
+                    predecessors: poll.of.predecessors(&coordinator.roster),
+                    released: self.leases.released(),
+                };
+                directory.post_poll(reserve, encode(&(poll.of.id, poll.number, Message::Petition(petition))));
+            }
+        }
+    }
+
+    /// On a reserve: true if it has recorded the lease. A process's clock starts with the process.
+    pub(super) fn hear_petition(
+        &mut self,
+        (now, settings): (Time, &Settings),
+        directory: &mut Directory,
+        Petition { of, holders, is_renewal, voters, predecessors, released }: Petition,
+    ) -> bool {
+        self.leases.release(&released);
+        let hailed = &mut self.reserves.hailed;
+        hailed.retain(|_, [_, last]| now < *last + POLL_LIFE);
+        for old in predecessors.iter().filter(|_| !is_renewal) {
+            hailed.entry(old.rank).or_insert([now; 2])[1] = now;
+            directory.post_poll(old, encode(&(0u64, 0u64, Message::Hail)));
+        }
+        let is_missed = |rank| hailed.get(&rank).is_some_and(|&[first, _]| now >= first + settings.timeout);
+        now >= lease_time(settings)
+            && (is_renewal || of.ranks().all(is_missed))
+            && self.leases.record([now, now + lease_time(settings)], (of, predecessors), &voters, &holders)
+    }
+}

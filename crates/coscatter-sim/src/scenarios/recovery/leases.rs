@@ -1,0 +1,200 @@
+//! Moves that overlap each other or the loss of a host, among four hosts of two ranks. Hosts 0 and 2 have three of five voters.
+
+use super::*;
+use crate::nemesis::launcher::{Launcher, Voters};
+use crate::net::Machine;
+use coscatter_control::{Offer, Process, Purpose};
+
+struct Site {
+    trial: Trial,
+    /// By machine.
+    launchers: Vec<Launcher>,
+    voters: Voters,
+    drain: Option<Offer>,
+}
+
+impl Site {
+    /// Without `spares`, all hosts absorb.
+    fn new(spares: usize) -> Site {
+        let scenario = Scenario::clone(&job(&[0, 0, 1, 1, 2, 2, 3, 3], 1).job.scenario);
+        let mut trial = Trial::start(Scenario { fault_mix: FaultMix::Moves, ..scenario }).unwrap();
+        trial.commit_among(&trial.newest());
+        let job = &mut trial.job;
+        job.net.machines.resize_with(job.net.machines.len().max(4 + spares), Machine::default);
+        let launcher = |machine: usize| {
+            let own = Process::OnHost(Rank(2 * machine as u32), job.scenario.host_name(machine), None);
+            let purpose = match (machine, spares) {
+                (4.., _) => Purpose::Spare,
+                (_, 0) => Purpose::Absorb(own),
+                _ => Purpose::Watch,
+            };
+            let mut launcher = Launcher::new(job, machine, Offer::new(machine as u64, 2, purpose));
+            launcher.load_time = Some(ms(0));
+            launcher
+        };
+        let launchers = (0..4 + spares).map(launcher).collect();
+        let voters = Voters::of(job.processes[0].roster.as_ref().unwrap());
+        Site { trial, launchers, voters, drain: None }
+    }
+
+    fn until(&mut self, what: &str, is_done: impl Fn(&Site) -> bool) -> Duration {
+        let start = self.trial.now();
+        while !is_done(self) {
+            assert!(self.trial.now() < start + ms(60_000), "waited a minute for {what}");
+            self.drain.iter().for_each(|it| _ = self.voters.ask(&mut self.trial.job, 1, it));
+            for launcher in &mut self.launchers {
+                launcher.run(&mut self.trial.job, &mut self.voters, &mut None).unwrap();
+            }
+            self.trial.call();
+            self.trial.pass(ms(50));
+        }
+        self.trial.now() - start
+    }
+
+    fn commit(&mut self) -> Duration {
+        let open = self.trial.call();
+        self.until("a commit", |site| {
+            site.trial.job.judge.witnesses.iter().all(|it| it.is_alive && it.committed > open)
+        })
+    }
+
+    fn await_grants(&mut self, machine: usize, grants: u32) {
+        self.until("a lease", |site| site.launchers[machine].grants >= grants);
+    }
+
+    fn machine_of(&self, rank: usize) -> Option<usize> {
+        self.trial.job.judge.enrolled[rank].map(|pid| self.trial.job.net.ends[pid].machine)
+    }
+
+    fn await_return(&mut self, machine: usize) {
+        self.until("a return", |site| (0..2).all(|it| site.machine_of(2 * machine + it) == Some(machine)));
+        self.commit();
+    }
+
+    fn kill(&mut self, machine: usize) {
+        self.launchers[machine].end(&mut self.trial.job);
+    }
+
+    fn unplug(&mut self, machine: usize) {
+        self.trial.job.net.machines[machine].is_down = true;
+        self.kill(machine);
+    }
+
+    fn replace(&mut self, machine: usize) {
+        self.kill(machine);
+        self.commit();
+    }
+
+    fn run_again(&mut self, machine: usize, load_time: Duration) {
+        let job = &self.trial.job;
+        let own = (0..2).map(|it| (Rank(2 * machine as u32 + it), job.scenario.host_name(machine))).collect();
+        self.launchers[machine] =
+            Launcher::new(job, machine, Offer::new(100 + machine as u64, 2, Purpose::Return(own)));
+        self.launchers[machine].load_time = Some(load_time);
+    }
+
+    fn runs(&self, pid: Pid) -> bool {
+        self.trial.job.processes[pid].node.is_some()
+    }
+}
+
+#[test]
+fn a_return_waits_for_the_takeover_of_a_host_that_nobody_misses_yet() {
+    let mut site = Site::new(2);
+    site.replace(0);
+    site.unplug(2);
+    site.run_again(0, ms(0));
+    site.await_grants(5, 1);
+    assert_eq!(site.launchers[0].grants, 0);
+    site.await_return(0);
+}
+
+#[test]
+fn a_drain_waits_for_the_takeover_of_a_host_that_nobody_misses_yet() {
+    let mut site = Site::new(2);
+    site.unplug(2);
+    let host = site.trial.job.scenario.host_name(0);
+    site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+    site.until("a takeover", |site| site.machine_of(4) != Some(2));
+    assert!(site.runs(0) && site.runs(1));
+    site.until("the drain", |site| site.machine_of(0) != Some(0));
+    site.commit();
+}
+
+#[test]
+fn a_return_that_has_its_lease_gives_way_to_a_takeover_that_needs_its_voter_or_its_holder() {
+    for lost in [0, 1, 3] {
+        let mut site = Site::new(2);
+        site.replace(2);
+        site.run_again(2, ms(4000));
+        site.await_grants(2, 1);
+        site.kill(lost);
+        assert!(site.commit() < ms(3000), "without host {lost}");
+        site.await_return(2);
+    }
+}
+
+#[test]
+fn two_hosts_with_most_voters_return_one_after_the_other() {
+    let mut site = Site::new(2);
+    [0, 2].into_iter().for_each(|it| site.replace(it));
+    [0, 2].into_iter().for_each(|it| site.run_again(it, ms(2000)));
+    [0, 2].into_iter().for_each(|it| site.await_return(it));
+    assert_eq!([0, 2].map(|it| site.launchers[it].grants), [1, 1]);
+}
+
+#[test]
+fn a_host_is_taken_over_that_is_lost_just_as_a_return_shuts_out_a_voter() {
+    for (returning, lost) in [(2, 0), (0, 2)] {
+        let mut site = Site::new(2);
+        site.replace(returning);
+        site.run_again(returning, ms(500));
+        site.await_grants(returning, 1);
+        site.unplug(lost);
+        site.commit();
+        site.await_return(returning);
+    }
+}
+
+#[test]
+fn a_restarted_voter_gives_away_a_host_only_if_it_misses_that_host_too() {
+    let mut site = Site::new(1);
+    site.trial.sever(&[0], &[1, 3]);
+    // The restart can't join while this rank sleeps.
+    site.trial.job.set_paused(5, true);
+    site.trial.job.kill(4);
+    site.launchers[2].start(&mut site.trial.job, Rank(4), &site.voters.addresses);
+    site.trial.pass(ms(3000));
+    site.trial.job.set_paused(5, false);
+    let end = site.trial.now() + ms(20_000);
+    site.until("time to pass", |site| site.trial.now() > end);
+    assert_eq!(site.launchers[4].grants, 0);
+    site.unplug(0);
+    site.commit();
+}
+
+#[test]
+fn a_host_that_is_killed_between_two_steps_of_its_return_is_absorbed_in_time() {
+    let mut site = Site::new(0);
+    site.replace(3);
+    site.run_again(3, ms(2000));
+    site.await_grants(3, 2);
+    site.kill(3);
+    assert!(site.commit() < ms(6000));
+}
+
+#[test]
+#[should_panic(expected = "waited a minute for a commit")]
+fn known_issue_a_rank_is_not_taken_back_when_its_successor_has_joined_and_cannot_fetch_its_blocks() {
+    let mut site = Site::new(2);
+    site.replace(2);
+    site.run_again(2, ms(100));
+    site.await_grants(2, 1);
+    site.trial.pass(ms(100));
+    site.launchers[2].run(&mut site.trial.job, &mut site.voters, &mut None).unwrap();
+    while site.machine_of(4) != Some(2) {
+        site.trial.advance().unwrap();
+    }
+    site.unplug(3);
+    site.commit();
+}
