@@ -277,7 +277,7 @@ impl Directory {
         let seats = remembered_by(self.member_info().rank, self.member_info().job_config.size)
             .filter_map(|it| self.seats.get(&it));
         let recalled = self.recalled.iter().map(|held| held.at(now));
-        seats.filter_map(|seat| seat.member(now)).map(Claim::into_saved).chain(recalled).collect()
+        seats.filter_map(|seat| seat.member(now)).chain(recalled).collect()
     }
 
     pub fn begin(&mut self, epoch: &Epoch, timeline: Option<Timeline>) {
@@ -296,6 +296,8 @@ impl Directory {
         if member_info.job_config != self.member_info().job_config || rank.0 >= member_info.job_config.size {
             return false;
         }
+        let recalled = self.recalled.iter().map(|held| held.at(now)).find(|it| it.member_info.rank == rank);
+        let claim = recalled.iter().fold(claim, Claim::inheriting);
         // Whoever has a member's store is that member, or has outlived it: the store has a lock.
         let is_rival = |member: &Claim| {
             member.member_info.rank == rank && member.member_info.store != claim.member_info.store

@@ -84,9 +84,15 @@ impl Claim {
         Claim { provenance: self.provenance.witnessed(false), ..self.clone() }
     }
 
-    /// The claim, for a saved state.
-    pub fn into_saved(self) -> Claim {
-        Claim { provenance: Provenance::new(self.provenance.is_witnessed(), None), ..self }
+    /// The claim, with the command of the rank's `member` if it has none.
+    pub fn inheriting(self, member: &Claim) -> Claim {
+        let command = self.provenance.command().or(member.bequest());
+        Claim { provenance: Provenance::new(self.provenance.is_witnessed(), command), ..self }
+    }
+
+    /// Its command, for a successor.
+    fn bequest(&self) -> Option<LaunchCommand> {
+        self.provenance.command().map(|it| LaunchCommand { role: CommandRole::Inherited, ..it })
     }
 
     /// Whether this is a member's claim, and `rival` means another job.
@@ -252,6 +258,7 @@ impl MemberSlot {
             return Change::Refused(rival.at(now).into());
         }
         self.unseated = None;
+        let claim = self.member(now).iter().fold(claim, Claim::inheriting);
         let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
         if last.claim.provenance.is_witnessed() {
             self.ousted = Some(last.into());
@@ -417,10 +424,9 @@ impl Contender {
     fn inherit_command(&mut self, rival: &Claim) {
         let own = self.claim.provenance;
         let is_later = rival.joined.map(|(_, number, _)| number) > self.inherited_in;
-        if let Some(its) = rival.provenance.command().filter(|_| is_later)
+        if let Some(command) = rival.bequest().filter(|_| is_later)
             && own.command().is_none_or(|it| it.role == CommandRole::Inherited)
         {
-            let command = LaunchCommand { role: CommandRole::Inherited, ..its };
             self.claim.provenance = Provenance::new(own.is_witnessed(), Some(command));
             self.inherited_in = rival.joined.map(|(_, number, _)| number);
         }

@@ -3,7 +3,7 @@
 use coscatter_base::LaunchCommand;
 use serde::{Deserialize, Serialize};
 
-/// A saved state has only the first two, as a `bool`: commands are compared only while a member's witnesses run.
+/// The saved states of releases up to 0.2 have only the first two, as a `bool`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Provenance {
     Hearsay,
