@@ -8,10 +8,13 @@ Its first join then meets the others' first: 11 for 2. Each later join is refuse
 **Cause.** Each rank makes one join with the same name. That is just what the ranks of one case do whose inputs differ.
 
 **Fixed: a case that dies.** As the library is loaded, it counts how often the rank's script has run this command (`world_id/runs.rs`). Ranks with different counts do not begin a world.
-A count, and not a refusal, since all ranks may run their program once without a join. It costs a look at the ancestors at each load under a launcher, and an empty file under a script.
+A count, and not a refusal, since all ranks may run their program once without a join. It costs a look at the ancestors at each load under a launcher, and two empty files under a script.
 Test: `a_rank_whose_very_first_case_dies_before_its_join_does_not_take_the_next_to_the_others`.
 
-**Still open: a case that never loads the library, or is passed over within a process.**
+**A check of that fix found** that it counted a process twice if that executed itself again, and stopped named worlds that had run before. Neither is counted now.
+It also missed another path to the program, and a second try that resumed the last case's store. `test_next_case.py` has all but the path.
+
+**Still open: a case that never loads the library, is passed over within a process, or has a higher `COSCATTER_RESTARTS` than the last, and so is its next try.**
 
 | option | why not |
 |---|---|

@@ -17,4 +17,7 @@
 
 **What failed.** A plain run's store first went to the first task that asked. But which task that is, is chance, and its answer was wrong all the same.
 
-**What stays.** A spare, or a launcher with `--replace`, joins whichever job of its name runs at its seeds.
+**A second check found** that a restart of the whole job forgot an inherited command, and that two `torchrun`s under `mpirun -n 2` shared a store.
+A member's three witnesses now save its command, and a `torchrun` with all its ranks is a part of any outer launch.
+
+**What stays.** Other inner launchers are a part only if they have fewer ranks than the outer: `mpirun` starts its own daemons by `srun`, which looks alike. A spare, or a launcher with `--replace`, joins whichever job of its name runs at its seeds.

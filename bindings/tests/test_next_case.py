@@ -9,7 +9,11 @@ from test_launchers import on_own_loopback, torchrun
 from tools import launch, run
 
 CASE = """
-import os, coscatter
+import os, sys, coscatter
+if os.environ.get("DIES"):
+    sys.exit(1)
+if os.environ.pop("AGAIN", None):
+    os.execv(sys.executable, sys.orig_argv)
 value = int(os.environ["VALUE"])
 with coscatter.join(job="case") as world:
     layout, last = coscatter.Layout.blocks(1, world.size), world.last_committed()
@@ -105,7 +109,7 @@ def test_a_cleared_environment_is_refused_right_below_a_daemon(tmp_path, daemon)
     assert NO_VARIABLES in said
 
 
-@pytest.mark.parametrize("successor", ["absorbers", "spare", "replacement"])
+@pytest.mark.parametrize("successor", ["absorbers", "spare", "replacement", "restarted replacement"])
 def test_a_lost_machines_next_case_is_refused_after_its_ranks_have_moved(tmp_path, successor):
     with Machines(tmp_path) as job:
         options = ["--absorb"] if successor == "absorbers" else []
@@ -113,9 +117,16 @@ def test_a_lost_machines_next_case_is_refused_after_its_ranks_have_moved(tmp_pat
         if successor == "spare":
             job.spare("other", ranks=1)
         job.kill("m2")
-        if successor == "replacement":
+        if "replacement" in successor:
             job.launch("other", "--first-rank=2", "--replace", ranks=1)
         job.goes_on(lambda hosts: "m2" not in hosts)
+        if "restarted" in successor:
+            job.kill("m0", "m1", "other")
+            job.boot(0)
+            job.wait(job.has_seed, "the first machine has the seed")
+            job.boot(1)
+            job.launch("other", "--first-rank=2", "--replace", ranks=1)
+            job.goes_on()
         job.launch("next", "--first-rank=2", *options, ranks=1)
 
         def has_joined():
@@ -145,3 +156,30 @@ def test_the_tasks_of_an_array_share_no_store_if_each_has_several_launchers(tmp_
         for node in 0, 2:
             job.boot(node)
             job.hear(f"m{node}", "@task-1`")
+
+
+def test_a_case_whose_first_try_dies_before_its_join_does_not_resume_the_last(tmp_path):
+    said = launch(2, *script("case_ 1; DIES=1 case_ 10; COSCATTER_RESTARTS=1 case_ 10", tmp_path))
+    assert (sums(said), said.count(EARLIER_JOIN)) == ([(1, 2)], 2)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "AGAIN=${COSCATTER_RANK#0} case_ 1",
+        "export COSCATTER_WORLD=one; DIES=${COSCATTER_RANK#0} case_ 1 || case_ 1",
+    ],
+)
+def test_a_rank_that_executes_itself_again_or_repeats_a_named_case_has_missed_none(tmp_path, text):
+    assert sums(launch(2, *script(text, tmp_path))) == [(1, 2)]
+
+
+def test_the_torchruns_of_two_ranks_do_not_share_a_store(tmp_path):
+    def as_rank(rank):
+        outer = "env", f"OMPI_COMM_WORLD_RANK={rank}", "OMPI_COMM_WORLD_SIZE=2"
+        return on_own_loopback(
+            *outer, *torchrun("--nproc_per_node=2"), *script(f"case_ {10**rank}", tmp_path)
+        )
+
+    said = as_rank(0) + as_rank(1)
+    assert sums(said) == [(1, 2)] and "@rank-0`" in said

@@ -92,7 +92,7 @@ fn a_name_for_the_job_does_not_make_its_cases_one_world() {
 #[test]
 fn a_rank_whose_very_first_case_dies_before_its_join_does_not_take_the_next_to_the_others() {
     let under_srun = format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare; case_ 1; case_ 10");
-    for text in ["case_ 1; case_ 10", "export COSCATTER_WORLD=all; case_ 1; only 10", &under_srun] {
+    for text in ["case_ 1; case_ 10", "case_ 1; only 10", &under_srun] {
         let home = tempdir().unwrap();
         assert_kept_apart(
             Job::start(&mut script("-n 2", home.path(), "1:1:join:die", text)),

@@ -28,7 +28,7 @@ pub(super) struct Owner {
 pub(crate) struct Attempt {
     /// Tells one start of a rank by its launcher from all others.
     pub start: u64,
-    /// A digest of the world's name, which by default has the program's arguments.
+    /// A digest of the world's name, which by default has the program's arguments, and of its script's earlier runs of it.
     pub name: u64,
     pub restarts: u32,
 }

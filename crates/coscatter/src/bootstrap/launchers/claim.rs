@@ -94,6 +94,11 @@ pub(super) struct Claim {
 }
 
 impl Claim {
+    /// The rank and the size.
+    pub fn place(&self) -> Option<(usize, usize)> {
+        Some((self.rank.number().ok()?, self.size.as_ref()?.number().ok()?))
+    }
+
     pub fn is_alone(&self) -> bool {
         self.size.as_ref().is_some_and(|size| size.number().is_ok_and(|size| size == 1))
     }

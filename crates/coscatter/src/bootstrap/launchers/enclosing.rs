@@ -1,7 +1,7 @@
 //! The launches and the scheduler's job in which a process runs, whichever of them has given it its rank.
 
-use super::claim::Variables;
-use super::known::LAUNCHERS;
+use super::claim::{Claim, Variables};
+use super::known::{LAUNCHERS, is_whole_torchrun};
 use crate::store::Part;
 
 /// Schedulers' ids for a job, and for a task of an array.
@@ -25,9 +25,7 @@ impl Enclosing {
     /// What the variables of other launchers than ours say.
     pub fn of_others(variables: &Variables) -> Enclosing {
         let claims = Vec::from_iter(LAUNCHERS.iter().filter_map(|launcher| (launcher.read)(variables)));
-        let places =
-            claims.iter().filter_map(|it| Some((it.rank.number().ok()?, it.size.as_ref()?.number().ok()?)));
-        let mut places = Vec::from_iter(places);
+        let mut places = Vec::from_iter(claims.iter().filter_map(Claim::place));
         if places.is_empty() {
             // A launcher that tells no size may have started a second rank.
             places.extend(claims.iter().find_map(|it| Some((it.rank.number().ok()?, 2))));
@@ -36,7 +34,16 @@ impl Enclosing {
         let mut tasks = ARRAY_TASKS.iter().filter_map(|&name| Some((name, variables.get(name)?)));
         let task = tasks.find(|it| !matches!(it, ("LSB_JOBINDEX", "0") | (_, "undefined")));
         let outer_part = task.map_or(Part::Whole, |(_, task)| Part::Named(format!("task-{task}")));
-        Enclosing { places, outer_part, is_launched: !claims.is_empty(), our_launch: None }
+        let mut enclosing =
+            Enclosing { places, outer_part, is_launched: !claims.is_empty(), our_launch: None };
+        if is_whole_torchrun(variables) {
+            // It is one rank of any other launcher, however few that has.
+            let (inner, outer): (Vec<_>, Vec<_>) = claims.iter().partition(|it| it.rank.name == "RANK");
+            enclosing.places = outer.into_iter().filter_map(Claim::place).collect();
+            enclosing.outer_part = enclosing.part(1);
+            enclosing.places = inner.into_iter().filter_map(Claim::place).collect();
+        }
+        enclosing
     }
 
     /// Tells a world of `size` ranks from those that may run beside it.

@@ -86,6 +86,11 @@ fn torchrun(variables: &Variables) -> Option<Claim> {
     Some(Claim { is_id_shared, ..claim }.with_id(id, &attempt))
 }
 
+/// Whether one agent of torchrun has all the ranks.
+pub(super) fn is_whole_torchrun(variables: &Variables) -> bool {
+    torchrun(variables).is_some_and(|it| it.machines == Machines::One)
+}
+
 /// DeepSpeed, Kubeflow and others. Programs set a size of 1 themselves, to use PyTorch in one process.
 fn pytorch(variables: &Variables) -> Option<Claim> {
     let is_meant = variables.has("WORLD_SIZE") && variables.has("MASTER_ADDR");

@@ -113,7 +113,8 @@ fn applicant(config: &Config, name: u64) -> Applicant {
     let is_resized_in_place = !count(&config.store, 0, 0).is_first && is_first_of_size && config.resize;
     let is_compared = config.store.is_some() && config.enclosing.is_launched && !is_resized_in_place;
     let attempt = is_compared.then(launched_process).flatten().and_then(|pid| {
-        let attempt = Attempt { start: digest(lasting_name(&pid)?), name, restarts: config.restarts };
+        let case = digest((name, runs::earlier(config).unwrap_or(0)));
+        let attempt = Attempt { start: digest(lasting_name(&pid)?), name: case, restarts: config.restarts };
         let store = std::path::absolute(config.store.as_ref()?).ok()?;
         Some((attempt, used::notes_of(&pid).note(digest((store, config.rank, name)))))
     });
@@ -173,11 +174,10 @@ fn names(config: &Config, script: Option<&Script>) -> [u64; 2] {
         return [lasting_digest(&[world.into()], &[None]); 2];
     }
     let [folder, store] = script.map(Script::changes).unwrap_or_default();
-    let command = config.inherited_command.as_ref().map_or_else(command, |it| vec![it.into()]);
-    let mut usual = command.clone();
-    usual.iter_mut().take(1).filter(|program| *program == "python").for_each(|program| program.push("3"));
+    let command =
+        config.inherited_command.as_ref().map_or_else(|| command(std::env::args_os()), |it| vec![it.into()]);
     let paths = [subfolder(config), folder, store];
-    [command, usual].map(|command| {
+    [command.clone(), usual(command)].map(|command| {
         lasting_digest(
             &Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command)),
             &paths,
@@ -192,8 +192,12 @@ fn lasting_digest(words: &[OsString], paths: &[Option<PathBuf>]) -> u64 {
     first_word(blake3::hash(&postcard::to_allocvec(&(words, paths)).expect("lists of bytes can be encoded")))
 }
 
-fn command() -> Vec<OsString> {
-    let mut words = std::env::args_os();
+fn usual(mut command: Vec<OsString>) -> Vec<OsString> {
+    command.iter_mut().take(1).filter(|program| *program == "python").for_each(|program| program.push("3"));
+    command
+}
+
+fn command(mut words: impl Iterator<Item = OsString>) -> Vec<OsString> {
     let program = words.next().filter(|it| !is_broadcast_copy(it.as_ref()));
     let program = program.and_then(|path| Some(Path::new(&path).file_name()?.to_owned()));
     program.into_iter().chain(words).collect()

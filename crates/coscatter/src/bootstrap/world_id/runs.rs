@@ -5,19 +5,16 @@ use crate::bootstrap::config::Config;
 use crate::bootstrap::launchers::{Launched, started_at};
 use crate::os::notes::Notes;
 use std::env;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-/// A script leaves no more notes than this. Its later runs are not compared.
-const MOST_NOTES: usize = 64;
-/// Runs that differ in one of these are not confused, or are tries of one case.
-const SETTINGS: [&str; 6] = [
-    "COSCATTER_RANK",
-    "COSCATTER_SIZE",
-    "COSCATTER_JOB",
-    "COSCATTER_WORLD",
-    "COSCATTER_STORE",
-    "COSCATTER_RESTARTS",
-];
+/// A script leaves no more notes than this, at two a run. Its later runs are not compared.
+const MOST_NOTES: usize = 128;
+/// How many earlier tries are looked at.
+const MOST_TRIES: u32 = 16;
+/// Runs that differ in one of these are not confused.
+const SETTINGS: [&str; 4] = ["COSCATTER_RANK", "COSCATTER_SIZE", "COSCATTER_JOB", "COSCATTER_STORE"];
 
 static THIS_RUN: OnceLock<Run> = OnceLock::new();
 
@@ -25,8 +22,7 @@ struct Run {
     earlier: u8,
     /// The launcher's rank for the process.
     rank: usize,
-    /// A digest of `COSCATTER_WORLD`.
-    world: u64,
+    restarts: u32,
 }
 
 #[used]
@@ -45,32 +41,39 @@ extern "C" fn note_run() {
 }
 
 fn count() -> Option<Run> {
+    if env::var_os("COSCATTER_WORLD").is_some_and(|it| !it.is_empty()) {
+        return None;
+    }
     let Launched { pid, rank, id, .. } = Launched::innermost()?;
     let notes = Notes::of(&pid, &format!("runs-{}", started_at(&pid)?));
     if notes.count() >= MOST_NOTES {
         return None;
     }
-    let command =
-        (std::fs::read("/proc/self/cmdline").ok()?, env::current_dir().ok(), SETTINGS.map(env::var_os));
+    let line = std::fs::read("/proc/self/cmdline").ok()?;
+    let words = line.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).to_owned());
+    let command = (super::usual(super::command(words)), env::current_dir().ok(), SETTINGS.map(env::var_os));
     let command = super::digest((command, rank, id));
-    let note = |earlier: u8| notes.note(command ^ u64::from(earlier));
-    let earlier = (0..u8::MAX).find(|&it| !note(it).exists())?;
+    let restarts = env::var("COSCATTER_RESTARTS").ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0_u32);
+    let note =
+        |restarts: u32, nth: u8, by: Option<u32>| notes.note(super::digest((command, restarts, nth, by)));
+    // A process that executes itself again finds its own note.
+    let own = Some(std::process::id());
+    let runs = |at| (0..u8::MAX).find(|&nth| !note(at, nth, None).exists() || note(at, nth, own).exists());
+    let nth = runs(restarts)?;
     // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
     if pid != std::process::id().to_string() {
-        note(earlier).create().ok()?;
+        [None, own].into_iter().try_for_each(|by| note(restarts, nth, by).create()).ok()?;
     }
-    let world = env::var("COSCATTER_WORLD").ok();
-    Some(Run {
-        earlier,
-        rank,
-        world: super::digest(world.as_deref().map(str::trim).filter(|it| !it.is_empty())),
-    })
+    // A later try is of the last case that has had an earlier one.
+    let tried = (restarts.saturating_sub(MOST_TRIES)..restarts).filter_map(|at| runs(at)?.checked_sub(1));
+    Some(Run { earlier: tried.fold(nth, u8::max), rank, restarts })
 }
 
-/// Gives nothing if the program has chosen its rank or its world's name itself.
+/// Gives nothing for a named world, or if the program has chosen its rank or counts its tries itself.
 pub(super) fn earlier(config: &Config) -> Option<u8> {
     // A static library's object is linked only if something refers to it.
     std::hint::black_box(&AT_LOAD);
     let run = THIS_RUN.get()?;
-    (run.rank == config.rank && run.world == super::digest(&config.world)).then_some(run.earlier)
+    (run.rank == config.rank && run.restarts == config.restarts && config.world.is_none())
+        .then_some(run.earlier)
 }
