@@ -58,6 +58,10 @@ impl Lock {
         let earlier = unmarked.take();
         let attempt = match state_names(directory)?.last() {
             None => Lock::create(directory, StateName::First),
+            // The holder may be alive and writing, on a machine whose locks do not show here.
+            Some(&name) if ousts == Ousts::Anybody && super::entries::is_on_network(directory) => {
+                Lock::create(directory, StateName::Numbered(name.next_number()))
+            }
             Some(&name) => match Lock::open(directory, name) {
                 Ok(Attempt::Refused(Some(_))) if ousts == Ousts::Anybody => {
                     Lock::create(directory, StateName::Numbered(name.next_number()))

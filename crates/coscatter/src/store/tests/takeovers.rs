@@ -434,3 +434,12 @@ fn a_successor_stops_if_the_writer_on_another_machine_has_sealed_a_block_meanwhi
         assert_eq!(ask(&mut start(folder.path()), [Save("next".into()), Load(id(2), 0)]), ["saved", "b"]);
     }
 }
+
+#[test]
+fn a_start_with_a_lease_fences_a_live_holder_whose_lock_does_not_show() {
+    let folder = network();
+    let mut old = hung(folder.path(), 0);
+    let applicant = Applicant { has_lease: true, .."job".into() };
+    let mut new = Store::open(Place::Given(folder.path().into()), applicant).unwrap().0;
+    assert!(!saves(&mut old, "busy") && saves(&mut new, "new"));
+}
