@@ -15,6 +15,6 @@ The same rule covers a spare that joins after its lease has ended, and a rank th
 
 **Cost.** Giving up a block takes a declaration. A recovery sends about two bytes for each block up the tree.
 
-**Not done.** Idle spares do not offer their stores to a job that starts. The error says to start the ranks there.
+Idle spares [now offer their stores](bug-resume-ignores-spares.md) to a job that starts.
 
 **The fix broke** starts after a block had been given up: a kill in a recovery, or one replaced host, needed a declaration. A first repair lost blocks, and was undone. [Saving the loss](bug-stale-store-passes-for-current.md) has ended both.

@@ -62,3 +62,34 @@ def test_ranks_go_back_if_their_taker_dies_after_it_has_fenced_one(job):
     job.kill(drain, "s0")
     assert job.goes_on()[4:] == ["m2", "m2"]
     job.finish()
+
+
+def test_ranks_go_back_if_their_taker_hangs_with_the_lock_of_one(job):
+    job.start([2] * 3, store="shared")
+    job.spare("s0")
+    job.touch("hold-s0-5")
+    drain = job.drain("m2")
+    job.wait(lambda: job.events("stop", host="m2", rank=4), "rank 4 is fenced")
+    job.kill(drain)
+    job.signal("s0", signal.SIGSTOP)
+    assert job.goes_on()[4:] == ["m2", "m2"]
+    job.finish()
+
+
+def test_absorbers_keep_their_own_ranks_if_a_late_host_is_first_to_have_those_that_they_take_back(job):
+    job.start([2] * 4, "--absorb", store="shared")
+    job.kill("m3")
+    hosts = job.goes_on()
+    job.kill(*set(hosts))
+    holds = [job.touch(f"hold-{hosts[rank]}-{rank}") for rank in [6, 7]]
+    for node in range(3):
+        job.boot(node)
+    for absorber in hosts[6:]:
+        job.hear(absorber, "so it starts here again")
+    job.boot(3)
+    job.goes_on()
+    for hold in holds:
+        hold.unlink()
+    for absorber in hosts[6:]:
+        job.hear(absorber, "before it joined")
+    job.finish()

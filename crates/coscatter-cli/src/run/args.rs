@@ -76,7 +76,11 @@ pub struct Args {
     // Off, since a fresh job with the same key and seeds looks the same, and would be summed with the running one. Turn
     // it on for one start of a replacement. See journal/bug-next-launch-joins-the-last.md.
     pub replace: bool,
-    /// End this machine's ranks, and exit with 1, once the job has lacked some rank for this long [default: wait for ever]
+    /// Where the job meets once no host of --seeds is left in it, for a machine whose store does not say: the host of
+    /// rank 0, with the seeds' lowest port
+    #[arg(long, requires = "place", value_name = "HOST:PORT", help_heading = FAULTS)]
+    pub via: Option<String>,
+    /// End this machine's ranks, and exit with 1, once calls have waited for an absent rank for this long [default: wait for ever]
     #[arg(long, value_parser = humantime::parse_duration, requires = "place")]
     #[arg(value_name = "TIME", help_heading = FAULTS)]
     // Off, since a machine may come back after any time. Set it where none can, as in an allocation, whose nodes it then

@@ -3,14 +3,12 @@
 //! It lies in the store, so that the same command resumes after a reboot. It is only a hint: the job decides who runs a rank.
 
 use coscatter::Rank;
-use coscatter::observe::Process;
+use coscatter::observe::{Process, read_in_store, write_in_store};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
+use std::path::Path;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -18,32 +16,38 @@ pub struct Bookmark {
     pub taken: BTreeMap<Rank, Process>,
     /// Where the job meets, since no host of its seeds is left in it.
     pub reserve_seeds: Vec<SocketAddr>,
-    pub seeds: Vec<SocketAddr>,
+    /// As they were written: a name may go with its machine, or pass to another.
+    seeds: BTreeSet<String>,
 }
 
 /// Machines may share a store.
-fn path(store: &Path, machine: &str) -> PathBuf {
-    store.join(format!("launcher-{}", machine.replace('/', "-")))
+fn name(machine: &str) -> String {
+    format!("launcher-{}", machine.replace('/', "-"))
 }
 
 impl Bookmark {
-    /// That of `machine`, for a job with these `seeds`.
-    pub fn read(store: &Path, machine: &str, seeds: &[SocketAddr]) -> io::Result<Bookmark> {
-        let mut saved: Bookmark = match fs::read(path(store, machine)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Bookmark::default(),
-            bytes => serde_json::from_slice(&bytes?)?,
-        };
-        if saved.seeds != seeds {
-            (saved.seeds, saved.reserve_seeds) = (seeds.to_vec(), Vec::new());
+    /// An empty one, for a job with this text of `COSCATTER_SEEDS`.
+    pub fn new(seeds: &str) -> Bookmark {
+        Bookmark { seeds: seeds.split(',').map(|it| it.trim().into()).collect(), ..Bookmark::default() }
+    }
+
+    /// That of `machine`, for such a job.
+    pub fn read(store: &Path, machine: &str, seeds: &str) -> io::Result<Bookmark> {
+        let empty = Bookmark::new(seeds);
+        if store.as_os_str().is_empty() {
+            return Ok(empty);
         }
-        Ok(saved)
+        let saved: Bookmark = match read_in_store(store, &name(machine)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(empty),
+            text => serde_json::from_str(&text?)?,
+        };
+        Ok(if saved.seeds == empty.seeds { saved } else { Bookmark { taken: saved.taken, ..empty } })
     }
 
     pub fn write(&self, store: &Path, machine: &str) -> io::Result<()> {
-        let file = NamedTempFile::new_in(store)?;
-        serde_json::to_writer(&file, self)?;
-        file.as_file().sync_all()?;
-        file.persist(path(store, machine))?;
-        File::open(store)?.sync_all()
+        if store.as_os_str().is_empty() {
+            return Ok(());
+        }
+        write_in_store(store, &name(machine), &serde_json::to_string(self)?)
     }
 }

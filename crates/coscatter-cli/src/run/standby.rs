@@ -11,6 +11,7 @@ use coscatter::observe::{
 };
 use coscatter::{Config, Rank};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -25,8 +26,12 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long it takes no ranks after its program has failed to join. The time doubles.
 const FIRST_REST: Duration = Duration::from_secs(4);
 const LONGEST_REST: Duration = Duration::from_secs(32);
+/// A rank that has failed to join so often in a row counts as gone for good.
+const MAX_TAKE_BACKS: u32 = 3;
 
 const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
+const OTHER_SEEDS: &str = "the job that answers has other --seeds, and takes in no rank of this machine. Give the same \
+    list as its machines have; if none of those hosts is left in it, add --via";
 
 /// Which further ranks a launcher would take.
 #[derive(PartialEq)]
@@ -61,10 +66,16 @@ pub struct Standby<'a> {
     running: BTreeSet<Rank>,
     /// The last process of each rank that has said that it joined.
     members: BTreeMap<Rank, Process>,
+    /// Where each of those listens.
+    addresses: BTreeMap<Rank, SocketAddr>,
+    /// How often each rank has been taken back since it last joined.
+    taken_back: BTreeMap<Rank, u32>,
+    /// This machine has a seed, or the job has left all that have.
+    is_meeting_place: bool,
     /// These are counted in turns, so that a launcher which was paused asks again before it gives up.
     silence: Duration,
     leaders_silence: Duration,
-    /// Since the job was last heard to have all its ranks, if it has been heard to lack one.
+    /// Since a call was first heard to wait for an absent rank, unless the job has been heard to have all since.
     absence: Option<Duration>,
     has_closed: bool,
     waited_at: Instant,
@@ -83,20 +94,27 @@ impl<'a> Standby<'a> {
         machine: String,
         own: Vec<(Rank, String)>,
     ) -> Result<Standby<'a>> {
+        let store = PathBuf::from(std::env::var_os("COSCATTER_STORE").unwrap_or_default());
+        let seeds = std::env::var("COSCATTER_SEEDS").unwrap_or_default();
+        let mut bookmark = Bookmark::read(&store, &machine, &seeds).unwrap_or_else(|error| {
+            output.note(format_args!("cannot read which ranks this machine had taken over: {error}"));
+            Bookmark::new(&seeds)
+        });
+        // Its name may go too, while the option stays in a script.
+        let mut via = Config::default();
+        if let Err(error) = args.via.iter().try_for_each(|it| via.set("COSCATTER_SEEDS", it)) {
+            output.note(format_args!("doing without --via, which is read like {error}"));
+        }
+        via.seeds.retain(|it| !bookmark.reserve_seeds.contains(it));
+        bookmark.reserve_seeds.append(&mut via.seeds);
         // A bad setting shows now, and not when the spare is needed.
-        let config = Config::from_env()?;
+        let config = Config::from_env_knowing(&bookmark.reserve_seeds)?;
         let mut courier = Courier::new(&config)?;
         if !args.spare {
             courier.follow_next_job();
         }
         let began = Instant::now();
-        let mut leases =
-            Leaseholder::new(Offer::new(courier.name(), args.ranks, Purpose::Watch), machine.clone());
-        let store = PathBuf::from(std::env::var_os("COSCATTER_STORE").unwrap_or_default());
-        let bookmark = Bookmark::read(&store, &machine, &config.seeds).unwrap_or_else(|error| {
-            output.note(format_args!("cannot read which ranks this machine had taken over: {error}"));
-            Bookmark { seeds: config.seeds.clone(), ..Bookmark::default() }
-        });
+        let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
         courier.add_seeds(&bookmark.reserve_seeds);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
         bookmark
@@ -104,7 +122,11 @@ impl<'a> Standby<'a> {
             .values()
             .filter(|it| !ranks.contains(&it.rank()))
             .for_each(|it| leases.inherit(it.clone()));
+        let is_here = |seed: &SocketAddr| UdpSocket::bind((seed.ip(), 0)).is_ok();
         Ok(Standby {
+            is_meeting_place: !bookmark.reserve_seeds.is_empty() || config.seeds.iter().any(is_here),
+            addresses: BTreeMap::new(),
+            taken_back: BTreeMap::new(),
             leases,
             courier,
             role: if args.spare { Role::Spare } else { Role::Own(own) },
@@ -130,13 +152,28 @@ impl<'a> Standby<'a> {
         })
     }
 
-    /// For the ranks that start now: which have a lease, and whom to greet beside the seeds.
+    /// For the ranks that start now: which may fence their folders, and whom to greet beside the seeds.
     pub fn briefing(&self) -> impl Iterator<Item = Note> {
         let voters = Some(self.courier.voters().to_vec()).filter(|it| !it.is_empty()).map(Note::Voters);
-        let leased = self.running.iter().copied().filter(|&it| self.leases.is_joining(it)).collect();
+        let leased = self.running.iter().copied().filter(|&it| self.leases.may_fence(it)).collect();
         [Note::Leased(leased)].into_iter().chain(voters).chain(
             Some(self.bookmark.reserve_seeds.clone()).filter(|it| !it.is_empty()).map(Note::ReserveSeeds),
         )
+    }
+
+    /// Where a rank that starts now is to meet the job, if no seed's name resolves.
+    pub fn known_seeds(&self) -> Vec<SocketAddr> {
+        BTreeSet::from_iter(self.config.seeds.iter().chain(&self.bookmark.reserve_seeds))
+            .into_iter()
+            .copied()
+            .collect()
+    }
+
+    fn note_absence(&mut self, reply: &Reply) {
+        if reply.history.is_some() && !self.has_closed {
+            self.absence =
+                self.absence.or(reply.is_waiting.then_some(Duration::ZERO)).filter(|_| reply.misses_ranks);
+        }
     }
 
     /// Whether the job has lacked a rank for longer than `--max-absence`.
@@ -183,11 +220,13 @@ impl<'a> Standby<'a> {
                 self.change_bookmark(|it| it.reserve_seeds = seeds);
             }
             Note::Leased(_) => {}
+            Note::Listens(rank, address) => _ = self.addresses.insert(rank, address),
             Note::Closed => (self.has_closed, self.absence) = (true, None),
             Note::Joined(rank, name) => {
                 self.has_closed = false;
                 self.members.insert(rank, Process::Member(rank, name));
                 self.leases.note_joined(rank);
+                self.taken_back.remove(&rank);
                 if !self.own.contains(&rank) {
                     self.change_bookmark(|it| _ = it.taken.insert(rank, Process::Member(rank, name)));
                 }
@@ -200,6 +239,28 @@ impl<'a> Standby<'a> {
     pub fn note_superseded(&mut self, rank: Rank) {
         self.members.get(&rank).into_iter().for_each(|it| self.leases.note_stopped(it.clone()));
         self.silence = Duration::ZERO;
+    }
+
+    /// The process of `rank` has failed. If it was taken back and has not joined, another may have been first, so the job is
+    /// asked again. Returns whether that is so.
+    pub fn reconsider(&mut self, rank: Rank) -> bool {
+        let Some(tries) = self.taken_back.get(&rank) else { return false };
+        let is_superseded = !self.running.contains(&rank);
+        let has_other_ranks = self.running.iter().any(|it| !self.taken_back.contains_key(it));
+        if self.leases.is_joining(rank) || !(is_superseded || (has_other_ranks && *tries < MAX_TAKE_BACKS)) {
+            return false;
+        }
+        match (self.members.get(&rank), self.bookmark.taken.get(&rank)) {
+            (Some(member), _) => self.leases.note_stopped(member.clone()),
+            (None, Some(last)) => self.leases.inherit(last.clone()),
+            (None, None) => return false,
+        }
+        self.running.remove(&rank);
+        self.silence = Duration::ZERO;
+        if self.args.spare && self.running.is_empty() && self.members.is_empty() {
+            self.role = Role::Spare;
+        }
+        true
     }
 
     /// The process of `rank` has ended, and is not restarted. If it was taken over and has not joined, the launcher gives back
@@ -298,6 +359,7 @@ impl<'a> Standby<'a> {
                 if self.role == Role::Spare {
                     self.role = Role::Full;
                 }
+                *self.taken_back.entry(rank).or_default() += 1;
                 Change::Start(vec![rank])
             }
             Duty::LetGo(rank) => {
@@ -320,9 +382,7 @@ impl<'a> Standby<'a> {
             self.leases.forget_stopped();
             return Ok(self.start_own(|_| true));
         }
-        if reply.history.is_some() && !self.has_closed {
-            self.absence = reply.misses_ranks.then(|| self.absence.unwrap_or_default());
-        }
+        self.note_absence(reply);
         if is_spare && reply.history.is_some() && !std::mem::replace(&mut self.has_met, true) {
             self.output.note(format_args!("this spare has met the job, and waits for a host to be lost"));
         }
@@ -364,6 +424,7 @@ impl<'a> Standby<'a> {
             | Verdict::NoVacancy
             | Verdict::Undecided
             | Verdict::Polling
+            | Verdict::OtherSeeds
             | Verdict::Draining(_) => return Ok(None),
         };
         if reason != self.said {
@@ -384,7 +445,16 @@ impl<'a> Standby<'a> {
         let turn = std::mem::replace(&mut self.waited_at, Instant::now()).elapsed().min(2 * TURN);
         self.silence = self.courier.silence().min(self.silence + turn);
         self.leaders_silence += turn;
+        // A machine that is cut off reaches no voter, and a call may wait on this machine alone.
+        let own = self.running.iter().find_map(|rank| self.addresses.get(rank).copied());
+        if let Some(reply) = self.courier.ask_neighbour(own.filter(|_| self.args.max_absence.is_some())) {
+            self.note_absence(&reply);
+        }
         self.absence = self.absence.map(|it| it + turn);
+        if self.courier.has_met_only_other_seeds() && self.said != OTHER_SEEDS {
+            self.output.note(OTHER_SEEDS);
+            self.said = OTHER_SEEDS.into();
+        }
         let has_ended = self.courier.seems_ended() && self.silence > LAST_CALL;
         let is_silent = self.silence >= self.config.join_timeout;
         if has_ended || is_silent {
@@ -392,16 +462,14 @@ impl<'a> Standby<'a> {
         }
         match self.role {
             _ if !self.leases.offer().taken.is_empty() => self.leaders_silence = Duration::ZERO,
-            // The job may have only former spares left, so that nobody else would listen at its reserve seeds.
+            // Where the job meets, there may be only former spares left, so that nobody else would listen.
             Role::Spare
                 if !self.has_met
-                    && !self.bookmark.reserve_seeds.is_empty()
+                    && self.is_meeting_place
                     && self.awaits_successor()
                     && self.silence > LEADER_PATIENCE =>
             {
-                self.leases.forget_stopped();
-                self.role = Role::Full;
-                return Ok(Some(Change::Start(self.bookmark.taken.keys().copied().collect())));
+                self.leases.take_back_inherited()
             }
             Role::Spare if has_ended => {
                 self.output.note(format_args!("the job has ended without this spare"));

@@ -10,7 +10,8 @@ use super::store::TemporaryStore;
 use anyhow::{Context, Result};
 use coscatter::Rank;
 use coscatter::observe::{
-    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Logbook, Note, name_ranks, remove_stale_ids,
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Logbook, Note, known_seeds_variable, name_ranks,
+    remove_stale_ids,
 };
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
@@ -325,6 +326,10 @@ impl<'a> Job<'a> {
         true
     }
 
+    fn reconsider(&mut self, rank: u32) -> bool {
+        self.phase == Phase::Running && self.standby.as_mut().is_some_and(|it| it.reconsider(Rank(rank)))
+    }
+
     fn read_logbook(&mut self) {
         for note in self.logbook.iter_mut().flat_map(|it| it.read().unwrap_or_default()) {
             if let Note::Superseded(rank) = note {
@@ -419,7 +424,7 @@ impl<'a> Job<'a> {
         if let Some(superseded) = self.superseded.iter_mut().find(|it| it.0 == rank) {
             superseded.1 = code;
             self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
-            if self.give_back(rank) {
+            if self.give_back(rank) || self.reconsider(rank) {
                 self.superseded.retain(|it| it.0 != rank);
             } else if let Some(standby) = &mut self.standby {
                 standby.note_superseded(Rank(rank));
@@ -430,6 +435,12 @@ impl<'a> Job<'a> {
         if status.success() {
             self.give_back(rank);
             return;
+        }
+        if self.reconsider(rank) {
+            self.output.note(format_args!(
+                "rank {rank} ended with {status} before it joined, so the job is asked again who has it"
+            ));
+            return self.kill_strays_of(rank);
         }
         let restartable = self.phase == Phase::Running
             && (self.args.restart_on == RestartOn::Failure || matches!(code, 101 | 129..=159));
@@ -490,6 +501,9 @@ impl<'a> Job<'a> {
         command
             .env_remove(Logbook::VARIABLE)
             .envs(self.logbook.iter().map(|it| (Logbook::VARIABLE, it.path())));
+        command.envs([known_seeds_variable(
+            &self.standby.as_ref().map(Standby::known_seeds).unwrap_or_default(),
+        )]);
         command.envs(self.args.hosts.map(|_| ("COSCATTER_HOST", self.host_of(rank))));
         if !self.args.no_labels {
             command.stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -63,7 +63,7 @@ impl Control {
                 Ok(epoch_config) => attempt.admit(&all, id, &epoch_config.commit_state, None),
                 Err(stop) => attempt.refuse(&all, stop),
             },
-            Step::Look => *attempt.after_look.take()?,
+            Step::Look => self.vacancies.heirs.put_off(now, &all, &roster, *attempt.after_look.take()?),
             Step::Promise if attempt.handover.is_some() => Order::HandOver,
             Step::Promise => adopt().map_or_else(Order::Abort, Order::Install),
             Step::HandOver => return None,

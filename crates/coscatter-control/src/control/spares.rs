@@ -1,7 +1,7 @@
 //! This rank's part in a takeover by a spare.
 
 use super::{Control, Output};
-use crate::vacancies::{Draining, Offer, Reply};
+use crate::vacancies::{Draining, Offer, Process, Reply, Verdict};
 use coscatter_base::{BlockId, Malformed, Rank, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
@@ -10,6 +10,11 @@ impl Control {
     /// Its launcher has this process greet the ranks at these addresses as it does the seeds, which may have died.
     pub fn set_contacts(&mut self, contacts: Vec<SocketAddr>) {
         (self.directory.contacts, self.vacancies.doubt.has_launcher) = (contacts, true);
+    }
+
+    /// Other launchers may have taken over ranks of this job, so a start that lacks their stores waits, at most until `limit`.
+    pub fn await_heirs(&mut self, limit: Time) {
+        self.vacancies.heirs.limit = limit;
     }
 
     /// Greets the voters once in each timeout in which this process misses a peer. They answer if it has been superseded.
@@ -25,14 +30,27 @@ impl Control {
 
     /// Once all ranks have caught up in this epoch, `has_loss` says whether any kept block is on no disk.
     pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer, has_loss: Option<bool>) -> Reply {
+        if offer.seeds.zip(self.directory.world.id.seeds).is_some_and(|(its, ours)| its != ours) {
+            return Reply::new(self.settings.job_config.size, Verdict::OtherSeeds);
+        }
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
             self.vacancies.call_reserves(mail, coordinator, &mut self.directory);
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if self.coordinator.is_none() && self.memory.epoch.is_some() {
-            reply.note_absent(offer, &self.directory.missing());
+        if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.has_met_history) {
+            let is_wanted = |rank: &Rank| {
+                self.attempt.is_none()
+                    && self.vacancies.heirs.wanted.contains(rank)
+                    && self.directory.newcomer(*rank).is_none()
+            };
+            let wanted = Vec::from_iter(offer.stopped.iter().map(Process::rank).filter(is_wanted));
+            if !wanted.is_empty() {
+                self.vacancies.heirs.expect();
+            }
+            reply.note_absent(offer, &self.directory.missing(), &wanted);
+            reply.voters.extend(self.directory.founder().map(|it| it.address));
         }
         reply
     }

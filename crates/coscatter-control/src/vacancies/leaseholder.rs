@@ -40,14 +40,16 @@ pub struct Leaseholder {
     failed_since: BTreeMap<Rank, Time>,
     /// The ranks whose stopped processes were those of an earlier launcher.
     inherited: BTreeSet<Rank>,
+    /// The ranks that it starts without a lease, since the job has given up their last processes.
+    abandoned: BTreeSet<Rank>,
     duties: VecDeque<Duty>,
 }
 
 impl Leaseholder {
     /// A launcher on `host`, which begins with this `offer`.
     pub fn new(offer: Offer, host: String) -> Leaseholder {
-        let (ends, joined, failed_since, inherited, duties) = Default::default();
-        Leaseholder { offer, host, ends, joined, failed_since, inherited, duties }
+        let (ends, joined, failed_since, inherited, abandoned, duties) = Default::default();
+        Leaseholder { offer, host, ends, joined, failed_since, inherited, abandoned, duties }
     }
 
     /// What it says to the job.
@@ -74,6 +76,7 @@ impl Leaseholder {
             ranks.iter().for_each(|&rank| self.forget(rank));
             self.duties.push_back(Duty::Take(granted.cause, ranks));
         }
+        self.abandoned.extend(&reply.abandoned);
         reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
         for &(rank, succession) in &reply.stopped {
             if self.has_stopped(rank) {
@@ -94,9 +97,20 @@ impl Leaseholder {
             }
             Succession::Failed => SECOND_THOUGHT,
             Succession::Absent if self.inherited.contains(&rank) => LATE_START,
-            Succession::Absent => return,
+            // A machine's ranks stay together.
+            Succession::Wanted if self.inherited.contains(&rank) => return self.take_back_inherited(),
+            Succession::Absent | Succession::Wanted => return,
         };
         if sent >= *self.failed_since.entry(rank).or_insert(now) + patience {
+            self.forget(rank);
+            self.abandoned.extend((succession == Succession::Failed).then_some(rank));
+            self.duties.push_back(Duty::TakeBack(rank));
+        }
+    }
+
+    /// Has the launcher start all ranks that its machine had taken over, unless they are known to be another's.
+    pub fn take_back_inherited(&mut self) {
+        for rank in self.inherited.clone() {
             self.forget(rank);
             self.duties.push_back(Duty::TakeBack(rank));
         }
@@ -117,6 +131,11 @@ impl Leaseholder {
         self.move_of(rank).is_some()
     }
 
+    /// Whether the job wants `rank` to start here, so that it may take its folder from a process that hangs with the lock.
+    pub fn may_fence(&self, rank: Rank) -> bool {
+        self.is_joining(rank) || self.abandoned.contains(&rank)
+    }
+
     /// Whether any share has joined.
     pub fn has_joined(&self) -> bool {
         !self.joined.is_empty()
@@ -124,6 +143,7 @@ impl Leaseholder {
 
     /// The process of `rank` has itself said that it joined.
     pub fn note_joined(&mut self, rank: Rank) {
+        self.abandoned.remove(&rank);
         self.move_of(rank).map(|it| it.id).into_iter().for_each(|id| self.finish(id));
     }
 
@@ -142,19 +162,21 @@ impl Leaseholder {
 
     /// The same for a process of this machine's last launcher, which may have stopped with the whole job.
     pub fn inherit(&mut self, process: Process) {
+        self.forget(process.rank());
         self.inherited.insert(process.rank());
         self.offer.stopped.push(process);
     }
 
     /// The job has ended, so no rank is to be taken back.
     pub fn forget_stopped(&mut self) {
-        (self.offer.stopped, self.failed_since) = Default::default();
+        (self.offer.stopped, self.failed_since, self.inherited) = Default::default();
     }
 
     fn forget(&mut self, rank: Rank) {
         self.offer.stopped.retain(|it| it.rank() != rank);
         self.failed_since.remove(&rank);
         self.inherited.remove(&rank);
+        self.abandoned.remove(&rank);
     }
 
     fn ranks_in(&self, granted: &Move) -> Vec<Rank> {

@@ -13,6 +13,7 @@
 //! on them: they keep a move from shutting out the last copy of a block.
 
 mod drains;
+mod heirs;
 mod holder;
 mod leader;
 mod leaseholder;
@@ -61,6 +62,7 @@ struct Grant {
 #[derive(Default)]
 pub(crate) struct Vacancies {
     pub doubt: seeds::Doubt,
+    pub heirs: heirs::Heirs,
     holder: Holder,
     leases: Leases,
     drains: Drains,
@@ -124,9 +126,8 @@ impl Vacancies {
         has_loss: Option<bool>,
     ) -> Reply {
         let is_bare = settings.job_config.durability == Durability::Bare;
-        let (size, (history, epoch, voters, moves, stopped)) = (settings.job_config.size, Default::default());
         let verdict = if is_bare { Verdict::Bare } else { Verdict::NoVacancy };
-        let mut reply = Reply { size, history, epoch, voters, misses_ranks: false, verdict, moves, stopped };
+        let mut reply = Reply::new(settings.job_config.size, verdict);
         let Some(coordinator) = coordinator else { return reply };
         let (epoch, roster) = (&coordinator.epoch_config.epoch, &coordinator.roster);
         (reply.history, reply.epoch) = (Some(epoch.history), epoch.number);
@@ -158,6 +159,11 @@ impl Vacancies {
                 if let free = free_ranks(mail, coordinator, offer, wanted)
                     && !free.is_empty() =>
             {
+                let was_elsewhere = |(rank, host): &&(Rank, String)| {
+                    free.contains(rank)
+                        && roster.member_infos().get(rank.index()).is_some_and(|it| it.host.name != *host)
+                };
+                reply.abandoned = wanted.iter().filter(was_elsewhere).map(|it| it.0).collect();
                 Verdict::Free(free)
             }
             _ if is_blocked => Verdict::Polling,

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub struct Offer {
     /// Its random name.
     pub taker: u64,
+    /// The digest of the seeds that its ranks would have, if it would start any.
+    pub seeds: Option<u64>,
     /// The most ranks that it can run as a spare.
     pub room: u32,
     /// What it wants.
@@ -96,12 +98,16 @@ pub struct Reply {
     pub history: Option<EpochId>,
     /// The number of this rank's epoch, or 0.
     pub epoch: u64,
-    /// Where that epoch's voters listen. They stand in for seeds that have died.
+    /// Where that epoch's voters listen. They stand in for seeds that have died. A rank that has not joined names rank 0.
     pub voters: Vec<SocketAddr>,
     /// Some rank of that epoch is away.
     pub misses_ranks: bool,
+    /// This rank's caller waits for the others, or its last call has failed for lack of one.
+    pub is_waiting: bool,
     /// The answer to its purpose.
     pub verdict: Verdict,
+    /// Those of the free ranks that another host had, which the job has given up.
+    pub(super) abandoned: Vec<Rank>,
     pub(super) moves: Vec<(u64, Progress)>,
     pub(super) stopped: Vec<(Rank, Succession)>,
 }
@@ -129,6 +135,8 @@ pub enum Verdict {
     Closed,
     /// To a drain.
     Draining(Draining),
+    /// The job has another list of seeds, so it would take in no rank of this launcher.
+    OtherSeeds,
 }
 
 /// How a drain stands.
@@ -174,12 +182,22 @@ pub(super) enum Succession {
     Failed,
     /// The job is starting again on its stores, and has heard of no process of that rank.
     Absent,
+    /// The job is starting again, and cannot go on from the store that its process of that rank has.
+    Wanted,
 }
 
 impl Offer {
     /// An offer that has taken nothing yet.
     pub fn new(taker: u64, room: u32, purpose: Purpose) -> Offer {
-        Offer { taker, room, purpose, taken: Vec::new(), given_back: Vec::new(), stopped: Vec::new() }
+        Offer {
+            taker,
+            seeds: None,
+            room,
+            purpose,
+            taken: Vec::new(),
+            given_back: Vec::new(),
+            stopped: Vec::new(),
+        }
     }
 
     /// Whether it is only that of a launcher which has ranks and stands by. Every host may make one.
@@ -201,9 +219,19 @@ impl Offer {
 }
 
 impl Reply {
-    /// Adds which ranks of `offer` are `absent`, for a rank that is waiting for the job to start again.
-    pub(crate) fn note_absent(&mut self, offer: &Offer, absent: &[Rank]) {
-        let succession = |rank| if absent.contains(&rank) { Succession::Absent } else { Succession::Pending };
+    pub(crate) fn new(size: u32, verdict: Verdict) -> Reply {
+        let (history, epoch, voters, misses_ranks, is_waiting, abandoned, moves, stopped) =
+            Default::default();
+        Reply { size, history, epoch, voters, misses_ranks, is_waiting, verdict, abandoned, moves, stopped }
+    }
+
+    /// Adds which ranks of `offer` are `absent` or `wanted`, for a rank that is waiting for the job to start again.
+    pub(crate) fn note_absent(&mut self, offer: &Offer, absent: &[Rank], wanted: &[Rank]) {
+        let succession = |rank| match () {
+            _ if wanted.contains(&rank) => Succession::Wanted,
+            _ if absent.contains(&rank) => Succession::Absent,
+            _ => Succession::Pending,
+        };
         self.stopped = offer.stopped.iter().map(|it| (it.rank(), succession(it.rank()))).collect();
     }
 }

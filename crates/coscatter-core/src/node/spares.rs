@@ -12,12 +12,19 @@ impl Node {
         self.control.set_contacts(contacts);
     }
 
+    /// For a job on several launchers: a start that lacks stores which one may have taken over waits, at most until `limit`.
+    pub fn await_heirs(&mut self, limit: Time) {
+        self.control.await_heirs(limit);
+    }
+
     /// The reply to a spare, unless this rank has stopped. Like an event, it can leave work and actions.
     pub fn answer_spare(&mut self, now: Time, offer: &Offer) -> Option<Reply> {
         (!self.stopped).then(|| {
             self.set_time(now);
             let has_loss = self.results.has_loss().filter(|_| self.untold_epoch.is_none());
-            self.control.answer_spare(&mut self.mail, offer, has_loss)
+            let mut reply = self.control.answer_spare(&mut self.mail, offer, has_loss);
+            reply.is_waiting = self.has_open_call();
+            reply
         })
     }
 

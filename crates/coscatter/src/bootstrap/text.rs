@@ -68,6 +68,15 @@ pub(super) fn ports(text: &str) -> Parsed<RangeInclusive<u16>> {
 ///
 /// A machine's name may go with the machine, and a rank must be able to come back through the other seeds.
 pub(super) fn addresses(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
+    let (addresses, unresolved) = look_up(text)?;
+    if addresses.is_empty() {
+        return Err(format!("no seed has an address: {}", unresolved.join("; ")));
+    }
+    Ok((addresses, unresolved))
+}
+
+/// The same, even if no name resolves.
+pub(super) fn look_up(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
     let (mut addresses, mut unresolved) = (Vec::new(), Vec::new());
     for (at, seed) in text.split(',').enumerate() {
         let problem = |why: &str| format!("seed {} is not a host:port such as n01:7000 ({why})", at + 1);
@@ -84,9 +93,6 @@ pub(super) fn addresses(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
             ),
             Err(error) => unresolved.push(format!("the name of seed {} does not resolve ({error})", at + 1)),
         }
-    }
-    if addresses.is_empty() {
-        return Err(format!("no seed has an address: {}", unresolved.join("; ")));
     }
     Ok((addresses, unresolved))
 }

@@ -4,6 +4,7 @@
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
+use crate::bootstrap::world_id::keyed;
 use crate::error::{Error, Result};
 use crate::transport::{self, Absence};
 use coscatter_base::EpochId;
@@ -26,6 +27,13 @@ pub struct Courier {
     name: u64,
     size: usize,
     seeds: BTreeSet<SocketAddr>,
+    seeds_digest: Option<u64>,
+    /// Rank 0 of a job that is starting again.
+    founder: Option<SocketAddr>,
+    /// A rank on this machine, and its last reply, which does not count as the job's.
+    neighbour: Option<SocketAddr>,
+    neighbours_reply: Option<Reply>,
+    has_met_other_seeds: bool,
     /// The job, the latest of its epochs that has been heard of, and the voters of that.
     history: Option<EpochId>,
     epoch: u64,
@@ -57,6 +65,11 @@ impl Courier {
         let name = getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))?;
         let now = Instant::now();
         Ok(Courier {
+            seeds_digest: config.written_seeds().map(|it| keyed(&key, &it)),
+            founder: None,
+            neighbour: None,
+            neighbours_reply: None,
+            has_met_other_seeds: false,
             key,
             name,
             size: config.size,
@@ -81,6 +94,22 @@ impl Courier {
     /// A random name for its offers.
     pub fn name(&self) -> u64 {
         self.name
+    }
+
+    /// The first offer of a launcher with `room` for so many ranks.
+    pub fn launchers_offer(&self, room: u32) -> Offer {
+        Offer { seeds: self.seeds_digest, ..Offer::new(self.name, room, Purpose::Watch) }
+    }
+
+    /// Whether it has met no job but one with another list of seeds.
+    pub fn has_met_only_other_seeds(&self) -> bool {
+        self.has_met_other_seeds && self.history.is_none()
+    }
+
+    /// Asks the rank at `address` too, which is on this machine, and so answers when no other can. Gives its last reply.
+    pub fn ask_neighbour(&mut self, address: Option<SocketAddr>) -> Option<Reply> {
+        self.neighbour = address;
+        self.neighbours_reply.take()
     }
 
     /// For a launcher that has ranks, whose program may join one world after another.
@@ -132,6 +161,13 @@ impl Courier {
             match result {
                 // Its owner has been paused, or has not looked.
                 _ if sent.elapsed() > 2 * PATIENCE => {}
+                Ok(reply) if reply.verdict == Verdict::OtherSeeds => {
+                    self.has_met_other_seeds = true;
+                    self.refused.insert(address);
+                }
+                Ok(reply) if self.neighbour == Some(address) && !self.voters.contains(&address) => {
+                    self.neighbours_reply = Some(reply)
+                }
                 Ok(reply) if self.hear(offer, &reply, sent) => return Ok(Some((reply, sent))),
                 Err(Absence::Refused) => _ = self.refused.insert(address),
                 Ok(_) | Err(Absence::Silent) => {}
@@ -155,7 +191,8 @@ impl Courier {
             .enumerate()
             .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
         let seeds = self.has_lost_epoch().then_some(&self.seeds).into_iter().flatten();
-        for &address in voters.map(|(_, voter)| voter).chain(seeds) {
+        let others = self.founder.iter().filter(|_| !offer.stopped.is_empty()).chain(&self.neighbour);
+        for &address in voters.map(|(_, voter)| voter).chain(seeds).chain(others) {
             if !self.asked.contains(&address) {
                 let (tell, key, offer, sent) =
                     (self.exchanges.0.clone(), self.key.clone(), offer.clone(), Instant::now());
@@ -192,6 +229,9 @@ impl Courier {
             self.refused.retain(|it| voters.contains(it));
             (self.history, self.size, self.epoch) = (*history, *size as usize, *epoch);
             (self.voters, self.epoch_heard_at) = (voters.clone(), self.heard_at);
+            self.founder = None;
+        } else {
+            self.founder = voters.first().copied().or(self.founder);
         }
         if *verdict != Verdict::NoVacancy || !offer.is_routine() {
             self.alert_until = self.heard_at + 4 * self.gap;

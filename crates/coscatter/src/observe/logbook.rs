@@ -26,10 +26,12 @@ pub enum Note {
     Voters(Vec<SocketAddr>),
     /// Where the job meets, if no host of its seeds is left in it.
     ReserveSeeds(Vec<SocketAddr>),
-    /// The job is moving these ranks to the launcher, and no others.
+    /// The job is moving these ranks to the launcher, or has given up their last processes.
     Leased(Vec<Rank>),
     /// A process has begun an epoch under this name.
     Joined(Rank, Incarnation),
+    /// Where that process listens.
+    Listens(Rank, SocketAddr),
     /// A newer process has shut out the launcher's. To restart that would shut the newer out in turn.
     Superseded(Rank),
     /// The job has closed, so it misses nobody.
@@ -135,6 +137,7 @@ impl Entry {
         let name = members[rank.index()].incarnation;
         if self.name.replace(name) != Some(name) {
             self.append(&Note::Joined(self.rank, name));
+            self.append(&Note::Listens(self.rank, members[rank.index()].address));
         }
         let voters =
             Vec::from_iter(roster.topology().voters().into_iter().map(|it| members[it.index()].address));
@@ -152,7 +155,9 @@ impl Entry {
         parse(&self.text()).fold(Contacts::default(), |known, note| match note {
             Note::Voters(voters) => Contacts { voters, ..known },
             Note::ReserveSeeds(reserve_seeds) => Contacts { reserve_seeds, ..known },
-            Note::Leased(_) | Note::Joined(..) | Note::Superseded(_) | Note::Closed => known,
+            Note::Leased(_) | Note::Joined(..) | Note::Listens(..) | Note::Superseded(_) | Note::Closed => {
+                known
+            }
         })
     }
 

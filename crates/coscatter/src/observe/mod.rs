@@ -13,10 +13,11 @@ mod recorder;
 
 pub use crate::bootstrap::config::{
     EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchMarks, TEMPORARY_STORE, is_temporary,
-    launch_variable,
+    known_seeds_variable, launch_variable,
 };
 pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
+pub use crate::store::{read_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
 pub use coscatter_control::{Cause, Draining, Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};

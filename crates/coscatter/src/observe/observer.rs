@@ -24,6 +24,10 @@ pub(crate) struct Observer {
     seeds: Vec<SocketAddr>,
     /// If it has a launcher.
     pub contacts: Option<Contacts>,
+    /// How long a start waits for other launchers that have taken over ranks.
+    pub patience_for_heirs: std::time::Duration,
+    /// A call has failed for lack of a rank, and no round has committed since.
+    pub is_held_up: bool,
     /// The round of the last checkpoint, and its bytes.
     checkpoint: Option<(Round, u64)>,
     _locator: Option<CloseOnFork<std::fs::File>>,
@@ -38,11 +42,18 @@ impl Observer {
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
         let for_launcher = Entry::of(config);
+        let has_several_launchers = config.start.as_ref().is_some_and(|it| !it.marks.is_whole);
         Ok(Observer {
             rank: Rank(config.rank as u32),
             recorder,
             last_failed: Round(0),
-            seeds: config.seeds.clone(),
+            seeds: config.given_seeds(),
+            patience_for_heirs: if has_several_launchers {
+                config.join_timeout / 2
+            } else {
+                Default::default()
+            },
+            is_held_up: false,
             contacts: for_launcher.as_ref().map(Entry::contacts),
             for_launcher,
             checkpoint: None,
@@ -56,6 +67,18 @@ impl Observer {
     }
 
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {
+        self.is_held_up = match notice {
+            Notice::Answer(
+                _,
+                Answer::Failed(_, coscatter_base::Fault::Unreachable { .. })
+                | Answer::InDoubt(..)
+                | Answer::Unavailable(_),
+            ) => true,
+            Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) => {
+                self.is_held_up && **stats == Stats::default()
+            }
+            _ => self.is_held_up,
+        };
         match notice {
             Notice::Roster(roster) => {
                 if let Some(entry) = &mut self.for_launcher {

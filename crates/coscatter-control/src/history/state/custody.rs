@@ -130,8 +130,17 @@ impl RecoveryState {
         self.permissions.iter().any(|it| matches!(it, Permission::DoWithout(lost) if lost.covers(stores)))
     }
 
+    /// Whether one of these `ranks` is on a store that the job may have had before another took its place.
+    pub fn has_replaced_store(&self, ranks: &[Rank], holders: &[MemberInfo]) -> bool {
+        let is_voters = |it: &MemberInfo| {
+            self.last_epoch().is_some_and(|last| last.voters.contains(&(it.rank, it.store)))
+        };
+        let used = self.ranks(|it| it.epoch.is_some());
+        holders.iter().any(|it| ranks.contains(&it.rank) && used.contains(&it.rank) && !is_voters(it))
+    }
+
     /// Those of `size` ranks whose stores do not answer for them in the last epoch, if there are any.
-    pub(super) fn missing_stores(&self, holders: &[MemberInfo], size: usize) -> Option<LostStores> {
+    pub fn missing_stores(&self, holders: &[MemberInfo], size: usize) -> Option<LostStores> {
         let (old, branch) = self.choose()?;
         // An epoch that the log has named may have begun, though no store here has saved it.
         let last = self.successor(&branch.memory).map_or(old.id, |(id, _)| *id);

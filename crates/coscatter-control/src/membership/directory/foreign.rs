@@ -152,6 +152,7 @@ impl Directory {
 
     /// Notes a process of another timeline, or with a commit which this rank's epoch did not begin with, for [`Directory::answer`].
     pub(super) fn note_store(&mut self, claim: &Claim, theirs: &Provenance) {
+        self.has_met_history |= theirs.epoch.is_some() || !theirs.given.is_empty();
         let is_mixed = self.vetting.is_other_timeline(theirs.timeline);
         let is_apart = |epoch: &Epoch| is_mixed || theirs.given.iter().any(|&it| !epoch.may_have(it));
         self.vetting.unanswered =

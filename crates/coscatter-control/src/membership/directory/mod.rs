@@ -128,6 +128,8 @@ pub(crate) struct Directory {
     pub store: StoreKind,
     pub may_resize: bool,
     has_met_other_size: bool,
+    /// A rank has greeted this one from a store that has been in an epoch.
+    pub has_met_history: bool,
     pub vetting: Vetting,
     /// The ranks whose processes are to keep their seats for now.
     pub last_holders: Vec<Rank>,
@@ -172,6 +174,7 @@ impl Directory {
             store: StoreKind::Either,
             may_resize: false,
             has_met_other_size: false,
+            has_met_history: false,
             vetting: Vetting::default(),
             last_holders: Vec::new(),
             polled: None,
@@ -364,6 +367,11 @@ impl Directory {
         Some(self.seats.get(&rank)?.member_info()).filter(|it| !self.is_enrolled(it))
     }
 
+    /// The other process that is taken for rank 0.
+    pub fn founder(&self) -> Option<&MemberInfo> {
+        self.seats.get(&Rank(0)).map(|seat| seat.member_info())
+    }
+
     /// Whether the last roster has this process under its present name.
     pub fn is_on_roster(&self) -> bool {
         self.is_enrolled(self.member_info())
@@ -530,7 +538,7 @@ impl Directory {
 
     /// Posts what is due, and says if this rank should stop. `away` gives nothing until this rank has joined.
     pub fn tick(&mut self, now: Time, voice: Voice, away: impl Fn() -> Option<Vec<Rank>>) -> Option<Stop> {
-        let founder = |it: &Self| it.seats.get(&Rank(0)).map(|seat| seat.member_info().clone());
+        let founder = |it: &Self| it.founder().cloned();
         if let Some(founder) = &self.forward_at.take_if(|at| *at <= now).and_then(|_| founder(self)) {
             self.forward(now, founder);
         }

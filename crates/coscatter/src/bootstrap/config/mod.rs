@@ -17,6 +17,7 @@ pub use durability::Durability;
 pub use marks::{LAUNCH, LaunchMarks};
 pub(crate) use program::is_broadcast_copy;
 pub(crate) use seeds::MovedSeeds;
+pub use seeds::known_seeds_variable;
 pub use start::{EARLIER_CLOSES, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::bootstrap::key::Key;
@@ -196,6 +197,14 @@ impl Config {
         Config::from_variables(std::env::vars_os(), Nearest::find())
     }
 
+    /// Like [`from_env`](Config::from_env), with the addresses that stand in for the seeds if no name resolves.
+    #[doc(hidden)] // For `coscatter run`.
+    pub fn from_env_knowing(seeds: &[SocketAddr]) -> Result<Config> {
+        let variables = std::env::vars_os().chain([known_seeds_variable(seeds)]);
+        let config = Config::from_variables(variables, Nearest::find())?.completed()?;
+        config.settings().map(|_| config)
+    }
+
     /// Sets one setting from text, by its variable's name.
     ///
     /// ```
@@ -224,7 +233,11 @@ impl Config {
         let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours).map(Box::new);
         let mut config = Config { temporary_folder, start, enclosing, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
-            config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
+            let value = value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?;
+            match as_text.get(seeds::KNOWN).filter(|_| name == "COSCATTER_SEEDS") {
+                Some(known) => config.set_seeds_knowing(value, known)?,
+                None => config.set(name, value)?,
+            }
         }
         config.is_durability_inherited = has("COSCATTER_DURABILITY");
         if config.is_stored() {

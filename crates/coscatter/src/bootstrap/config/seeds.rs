@@ -1,4 +1,4 @@
-//! Follows seeds whose names come to stand for other addresses, as when a machine is replaced.
+//! Follows seeds whose names come to stand for other addresses or for none, as when a machine is replaced.
 //!
 //! A lookup can hang, so it has a thread of its own, which starts at the join. A lookup is made only while the rank is posting to the seeds.
 
@@ -7,13 +7,41 @@ use crate::bootstrap::text;
 use crate::error::Result;
 use crate::os::signals::Monitor;
 use crate::os::threads;
-use std::net::SocketAddr;
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 /// Thousands of ranks may be asking one name server.
 const LOOKUP_GAP: Duration = Duration::from_secs(5);
+
+pub(super) const KNOWN: &str = "SEEDS_OF_COSCATTER_LAUNCHER";
+
+/// The variable in which a launcher says where it knows the job to meet, and its value.
+pub fn known_seeds_variable(seeds: &[SocketAddr]) -> (OsString, OsString) {
+    (KNOWN.into(), Vec::from_iter(seeds.iter().map(SocketAddr::to_string)).join(",").into())
+}
+
+impl Config {
+    /// Sets the seeds from their `names`. If none resolves, the `known` addresses stand in.
+    pub(super) fn set_seeds_knowing(&mut self, names: &str, known: &str) -> Result<()> {
+        let Err(error) = self.set("COSCATTER_SEEDS", names) else { return Ok(()) };
+        let Ok((_, unresolved)) = text::look_up(names) else { return Err(error) };
+        self.set("COSCATTER_SEEDS", known)?;
+        (self.seed_names, self.unresolved_seeds) = (Some((names.into(), self.seeds.clone())), unresolved);
+        Ok(())
+    }
+
+    /// The seeds but for any that stand in, and each written port at an address that no host has.
+    pub(crate) fn given_seeds(&self) -> Vec<SocketAddr> {
+        let Some(written) = self.written_seeds() else { return self.seeds.clone() };
+        let names = self.seed_names.iter().flat_map(|it| it.0.split(',')).count();
+        let resolved = self.seeds.iter().copied().filter(|_| self.unresolved_seeds.len() < names);
+        let ports = written.iter().filter_map(|it| it.rsplit_once(':')?.1.parse::<u16>().ok());
+        resolved.chain(ports.map(|port| (Ipv4Addr::UNSPECIFIED, port).into())).collect()
+    }
+}
 
 /// What the engine shares with the thread.
 #[derive(Default)]

@@ -33,6 +33,11 @@ struct LastJoin {
     pid: u32,
 }
 
+/// Posts and the names of files are open to others, who must not be able to try out guesses.
+pub(crate) fn keyed(key: &crate::Key, value: &dyn Debug) -> u64 {
+    first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]))
+}
+
 /// One call of the join.
 #[derive(Clone, Default)]
 pub(crate) struct Joining {
@@ -63,8 +68,7 @@ impl Joining {
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
             return Ok(joining);
         };
-        // Posts and the names of files are open to others, who must not be able to try out guesses.
-        let keyed = |value: &dyn Debug| first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]));
+        let keyed = |value: &dyn Debug| keyed(key, value);
         // A set of ports, since a seed's name may lead to other addresses on other machines.
         let place = keyed(&(ranks, BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()))));
         let counted = count(place, name, config.restarts);

@@ -160,7 +160,11 @@ impl Engine {
                 }
             }
         }
-        self.net.answer_spares(|offer| self.node.answer_spare(now, offer));
+        self.net.answer_spares(|offer| {
+            let mut reply = self.node.answer_spare(now, offer)?;
+            reply.is_waiting |= self.observer.is_held_up;
+            Some(reply)
+        });
         // Votes, credit and echoes leave before the computing, not a millisecond later.
         self.carry_out(driver);
         self.report_shortage(now, room.denied_bytes());
@@ -341,6 +345,7 @@ impl Engine {
         let Some(contacts) = &self.observer.contacts else { return };
         self.node.set_contacts([&contacts.voters[..], &contacts.reserve_seeds].concat());
         self.net.want_seeds(&contacts.reserve_seeds);
+        self.node.await_heirs(self.observer.patience_for_heirs);
     }
 
     fn pass_on(&mut self, notice: Notice, driver: Driver) {
