@@ -12,6 +12,9 @@
 A join from a communicator has no seeds of the user's. Rank 0 puts the seed where it has the most connections to the other machines, which after the first allgather are MPI's.
 With none, MPI's own data takes a fabric, and the fastest network is taken as before. A refusal there would have stopped every cluster with two networks.
 
+**A check of this fix found** that rank 0 followed its few connections onto a network that one machine lacked, and the join failed. They now count only if all machines are in that subnet, or one is routed.
+It also missed a tunnel beyond a machine's first 16 addresses. Both have tests in `allgather/addresses.rs`.
+
 **Cost.** Where seeds are on a slow management network, as they often are under `srun`, rounds take that network until the setting is given.
 
 **Test.** `test_tunnels.py`.

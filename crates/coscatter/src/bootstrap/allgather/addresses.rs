@@ -37,6 +37,18 @@ impl Machine {
         Ok(Machine { loopback, addresses })
     }
 
+    fn is_cut_short(&self) -> bool {
+        self.addresses.len() == MAX_ADDRESSES
+    }
+
+    fn has(&self, ip: IpAddr) -> bool {
+        self.addresses.iter().any(|it| it.ip == ip)
+    }
+
+    fn is_on_link(&self, ip: IpAddr) -> bool {
+        self.addresses.iter().any(|it| it.is_on_link(ip))
+    }
+
     fn shares_loopback(&self, other: &Machine) -> bool {
         self.loopback.is_some() && self.loopback == other.loopback
     }
@@ -51,17 +63,21 @@ pub(super) fn seed(machines: &[Machine], connections: &[Connection]) -> Result<I
         return Ok(Ipv4Addr::LOCALHOST.into());
     }
     let is_to_other = |it: &&Connection| {
-        let has_peer = |machine: &Machine| machine.addresses.iter().any(|its| its.ip == it.peer);
-        !has_peer(first) && others.iter().copied().any(has_peer)
+        others.iter().any(|other| other.has(it.peer) || (other.is_cut_short() && it.own.is_on_link(it.peer)))
     };
-    let used = Vec::from_iter(connections.iter().filter(is_to_other).map(|it| it.own));
+    let used = Vec::from_iter(connections.iter().filter(is_to_other));
     let misfit = |&ip: &IpAddr| {
         // A container bridge has the same address on every machine, and leads nowhere.
-        let doubles = others.iter().filter(|other| other.addresses.iter().any(|its| its.ip == ip));
-        let routed = others.iter().filter(|other| !other.addresses.iter().any(|its| its.is_on_link(ip)));
-        (Reverse(used.iter().filter(|own| **own == ip).count()), doubles.count(), routed.count())
+        let doubles = others.iter().filter(|other| other.has(ip));
+        let routed = others.iter().filter(|other| !other.is_on_link(ip));
+        // MPI has met only a few ranks, perhaps on a network that the rest lack.
+        let uses = used.iter().filter(|it| it.own.ip == ip);
+        let reaches_all =
+            routed.clone().all(|it| it.is_cut_short()) || uses.clone().any(|it| !it.own.is_on_link(it.peer));
+        (doubles.count(), Reverse(if reaches_all { uses.count() } else { 0 }), routed.count())
     };
-    let best = first.addresses.iter().map(|address| address.ip).min_by_key(misfit);
+    let candidates = first.addresses.iter().chain(used.iter().map(|it| &it.own));
+    let best = candidates.map(|address| address.ip).min_by_key(misfit);
     best.ok_or_else(|| {
         interface_error("rank 0 has only a loopback, but ranks are on other machines".to_owned())
     })
@@ -112,6 +128,30 @@ mod tests {
     fn of_two_shared_networks_the_faster_is_taken() {
         let both = |name, n| machine(name, &[&format!("fd00::{n}/64"), &format!("10.1.0.{n}/16")]);
         assert_eq!(seed_of(&[both("a", 1), both("b", 2)]), "fd00::1");
+    }
+
+    /// The seed, if the first of `machines` has a connection from 10.9.0.1/24 to `peer`.
+    fn seed_beside(machines: &[Machine], peer: &str) -> String {
+        let (own, peer) = (machine("", &["10.9.0.1/24"]).addresses[0], peer.parse().unwrap());
+        seed(machines, &[Connection { own, peer }]).unwrap().to_string()
+    }
+
+    #[test]
+    fn the_programs_connections_are_followed_only_onto_a_network_that_reaches_all() {
+        let both = |name, n, second| machine(name, &[&format!("10.1.0.{n}/16"), second]);
+        let all = [both("a", 1, "10.9.0.1/24"), both("b", 2, "10.9.0.2/24"), both("c", 3, "10.9.1.3/24")];
+        assert_eq!(seed_beside(&all[..2], "10.9.0.2"), "10.9.0.1");
+        assert_eq!(seed_beside(&all, "10.9.0.2"), "10.1.0.1");
+        assert_eq!(seed_beside(&all, "10.9.1.3"), "10.9.0.1");
+    }
+
+    #[test]
+    fn they_are_followed_onto_a_network_that_no_machine_had_room_to_show() {
+        let full = |name, address| machine(name, &[address; MAX_ADDRESSES]);
+        assert_eq!(
+            seed_beside(&[full("a", "10.1.0.1/16"), full("b", "10.1.0.2/16")], "10.9.0.2"),
+            "10.9.0.1"
+        );
     }
 
     #[test]

@@ -84,7 +84,7 @@ impl Config {
         (config.is_introduced, config.unknown_place) = (true, None);
 
         let reserved = (rank == 0).then(|| {
-            let used = if config.interface.is_none() { connections::of_this_process() } else { Vec::new() };
+            let used = if config.interface.is_none() { connections::outward()? } else { Vec::new() };
             reserve(addresses::seed(&machines, &used)?, config.ports.clone())
         });
         let reserved = reserved.transpose();
