@@ -183,3 +183,12 @@ def test_the_torchruns_of_two_ranks_do_not_share_a_store(tmp_path):
 
     said = as_rank(0) + as_rank(1)
     assert sums(said) == [(1, 2)] and "@rank-0`" in said
+
+
+@pytest.mark.xfail(reason="journal/bug-gaps-in-the-identity.md")
+def test_the_mpiruns_of_two_tasks_do_not_share_a_store(mpi, tmp_path):
+    def as_task(task):
+        outer = "env", f"SLURM_PROCID={task}", "SLURM_STEP_NUM_TASKS=2"
+        return run(*outer, mpi.launcher, "-n", 2, *script(f"case_ {10**task}", tmp_path))
+
+    assert sums(as_task(0) + as_task(1)) == [(1, 2)]
