@@ -10,6 +10,7 @@
 Only a long read still loads a whole block, and only if the job has at most doubled. The first rule alone would have left both faults to a job that grows eightfold.
 
 **Cost.** The first read of a file scans it up to the cells that it wants. If the job has more than doubled, a long read in random order scans the file once for every few requests, of up to 16,384 values each.
+After growing from 2 to 5 ranks, a million random cells of 16 million took 3 to 5 s, against 0.2 s in 0.2.0. Sorting a read's cells should end that, and was not tried.
 Sizes are judged by the numbers of ranks, as if the old layout had been even.
 
 **Tests.** `blocks/tests/grown.rs`, `end_to_end/grown.rs`, and `test_a_job_that_has_grown_does_not_load_a_block_for_each_read`, which was the expected failure.

@@ -12,6 +12,8 @@ The other costs are on each bug's page, and most were not timed. The largest:
 
 - [An operator must declare stores lost](bug-two-halves-commit.md) without the first of two hosts, most voters, or both copies of a block.
 - [Launches that nothing tells apart](bug-launchers-without-an-id.md) need a name.
+- [Data keeps to the seeds' network](bug-traffic-leaves-tunnel.md) unless the fastest is asked for.
+- [A last copy that is found damaged](bug-stale-store-passes-for-current.md) while a replaced store catches up stops the job until the old store is declared lost.
 - [Every rank reads its store again](bug-damage-in-place.md) in each recovery.
 - [A release](bug-code-outgrows-the-bound.md) takes twice as long to build, and [Fortran's `use`](bug-fortran-assumed-rank.md) four times as long.
 
@@ -19,17 +21,16 @@ The other costs are on each bug's page, and most were not timed. The largest:
 
 ## Checks that became looser
 
-A second reading of the changed tests found these. They have yet to be made as strict as before.
+Second readings of the changed tests found these. They have yet to be made as strict as before.
 
-- The simulator's umpire accepts a stop for missing stores whenever any owner may have lost a block. Neither it nor the chaos test checks which ranks are named.
-- Its judges of [spinning](bug-checkpoints-called-spinning.md) and [stuck](bug-long-fetch-called-stuck.md) jobs allow more, within bounds.
-- Three tests are narrower: that of a grid's doubt, that of a crash in a second world, which has one rank, and those of restarts, whose worlds have names.
+- The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more, within bounds.
+- [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and allow more.
+- The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
 
 ## The bugs
 
 [The known issues](../docs/known-issues.md) say which are open.
 
-- [A store that a rank had left passed for its current one](bug-stale-store-passes-for-current.md)
 - [A host that returned after it was absorbed destroyed its blocks](bug-absorbed-host-returns.md)
 - [An absorbed rank 0 was restarted without its input](bug-absorbed-rank-0-input.md)
 - [Nobody started the rank of an absorber that had rebooted](bug-absorber-reboot.md)
@@ -39,6 +40,8 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [An accumulation is planned from its first part, and can lack memory for wide sums](bug-accumulations-are-read-once.md)
 - [Different calls, lengths and shapes committed together](bug-alike-rounds-of-unlike-calls.md)
 - [An allreduce in doubt committed on one rank and failed on the other](bug-allreduce-left-halfway.md)
+- [Annexed folders kept their files if the rank that had them died](bug-annexed-files-stay.md)
+- [A rank could delete the proper copies in a folder that it had once annexed](bug-annexer-deletes-proper-copies.md)
 - [A rank's subprocess in the background shut out its parent](bug-background-subprocess-takes-rank.md)
 - [Ranks on a restored backup shut out the live ones](bug-backup-ousts-live-ranks.md)
 - [A leftover `COSCATTER_DURABILITY=bare` overrode `--store` and `--resize`](bug-bare-variable-overrides-store.md)
@@ -46,11 +49,15 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [A batch job that finishes after a takeover is recorded as failed](bug-batch-job-recorded-as-failed.md)
 - [The batch script lost its key under `sbatch --export=LIST`](bug-batch-script-exports.md)
 - [The batch script's spare died of a hung node's lock](bug-batch-spare-shares-store.md)
+- [A start listed its blocks before it fenced, and a confirmed checkpoint was given up](bug-blocks-listed-before-fence.md)
+- [The news of a death waited behind the bulk of the round that it had doomed](bug-bulk-of-a-doomed-round.md)
 - [Ctrl-C in a callback gave its round's failure twice](bug-callback-interrupt-fails-twice.md)
 - [A drain that was called off stopped the job in silence](bug-called-off-drain.md)
+- [Python: a cancelled round kept its arrays from the retry](bug-cancelled-round-keeps-its-arrays.md)
 - [Cases that shared a job's name, or a process, were summed](bug-cases-of-one-name.md)
 - [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
 - [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
+- [The simulator called a recovery late while a checkpoint crossed narrow connections](bug-checkpoint-called-late.md)
 - [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
 - [The simulator called long jobs with checkpoints spinning](bug-checkpoints-called-spinning.md)
 - [Ranks whose wrapper cleared the environment each summed alone](bug-cleared-environment.md)
@@ -59,6 +66,8 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [A communicator's ranks each summed alone under `coscatter run`](bug-communicator-sums-alone.md)
 - [A spare killed its joined ranks if they ran in a container](bug-contained-ranks-killed.md)
 - [A copy that was damaged in place was never repaired](bug-damage-in-place.md)
+- [A damaged file was deleted before its rank had heard of the commit](bug-damaged-file-of-an-unheard-commit.md)
+- [A host that was killed in its return was absorbed only after its own lease](bug-dead-takers-lease.md)
 - [A default store gave a crashed case's results to another](bug-default-store-goes-to-another-case.md)
 - [A block that was deleted just before its commit was never stored again](bug-deleted-block-not-stored-again.md)
 - [A drain gave up the only good copy of a block](bug-drain-gives-up-only-good-copy.md)
@@ -70,6 +79,8 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [A rank 0 that enlarged its input's pipe got only 4 KiB](bug-enlarged-input-pipe.md)
 - [Swapping the shape and the parts of a grid aborted the program](bug-even-grid-of-a-billion-parts.md)
 - [An exception in an accumulation hid the round's failure, and two steps were summed](bug-exception-hides-a-failure.md)
+- [An export gave a file's group the rights of its access list](bug-export-drops-access-list.md)
+- [An export failed after it had replaced the file](bug-export-fails-after-replacing.md)
 - [After a power loss, a finished export held the earlier round](bug-export-not-durable.md)
 - [One unreadable block stopped every export](bug-export-stops-at-one-file.md)
 - [An export made a private file readable by all](bug-export-widens-permissions.md)
@@ -77,7 +88,7 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [A limit on file size that fell during `local` could end the program](bug-file-size-limit-ends-program.md)
 - [A finished drain came back with its host, and froze the job](bug-finished-drain-returns.md)
 - [A result in another layout counted from another rank's first index](bug-first-index-of-another-rank.md)
-- [Open: a rank that misses the very first of its unnamed cases is summed with the others](bug-first-join-of-unnamed-cases.md)
+- [Open in part: a rank that misses the very first of its unnamed cases is summed with the others](bug-first-join-of-unnamed-cases.md)
 - [A halo refused a flat field on a rank whose boxes were all empty](bug-flat-field-of-empty-boxes.md)
 - [The packaged crates do not build under a foreign `PROTOC`](bug-foreign-protoc.md)
 - [Fortran: a checkpoint saved the wrong bytes, and `out=` wrote over other components](bug-fortran-assumed-rank.md)
@@ -86,28 +97,33 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [Fortran: one periodic flag wrapped only the first axis, and a vast box had wrapped bounds](bug-fortran-rows-of-a-grid.md)
 - [Fortran judged a block of several boxes by its first](bug-fortran-several-boxes.md)
 - [In a sandbox, a freed input of Fortran's `coscatter_begin` crashed its rank](bug-freed-input-in-a-sandbox.md)
-- [Open: three ways past the comparison of identities](bug-gaps-in-the-identity.md)
+- [Three ways past the comparison of identities](bug-gaps-in-the-identity.md)
 - [A halo dropped what the ghosts of an empty box held](bug-ghosts-of-an-empty-box.md)
 - [The join of a job that had grown exceeded the memory bound](bug-grown-job-memory.md)
-- [Open: a job that has grown loads a whole block for each small read](bug-grown-job-reloads-blocks.md)
+- [A job that had grown loaded a whole block for each small read](bug-grown-job-reloads-blocks.md)
 - [`resume` denied rounds of a halo that had no outcome yet](bug-halo-forgets-its-doubt.md)
 - [A halo's commit was lost on a rank that lacked memory](bug-halo-lacks-memory-after-commit.md)
 - [A halo took operations that its items lack, and fields that overlap](bug-halo-operation-against-type.md)
 - [A host that died during a drain stopped the job](bug-host-lost-during-drain.md)
 - [`last_checkpoint` was *unavailable* though the rank had the index](bug-index-from-one-block.md)
+- [A reset of rank 0's input passed for its end](bug-input-error-passes-for-end.md)
 - [A restarted rank 0 got no input if that came through a socket](bug-input-through-a-socket.md)
 - [A call raised a handler's exception, and had changed its arrays](bug-interrupted-call-changes-arrays.md)
 - [`status` overlooked a job under another of the user's groups](bug-job-under-other-group.md)
 - [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
-- [Open: a launcher deletes a store that the job then demands](bug-launcher-deletes-first-store.md)
+- [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
+- [A launcher deleted a store that the job then demanded](bug-launcher-deletes-first-store.md)
 - [The launcher deleted the voters of a job that had just grown](bug-launcher-deletes-voters.md)
 - [Two jobs were summed under launchers whose id is empty or constant](bug-launchers-without-an-id.md)
 - [`read` panicked after a linear result was opened as a grid](bug-linear-result-opened-as-grid.md)
 - [Python: a list of 64-bit integers became floats](bug-list-of-64-bit-integers.md)
 - [The simulator called a job stuck while a checkpoint crossed a narrow connection](bug-long-fetch-called-stuck.md)
-- [One lost block fails every `open` of its round in another layout](bug-lost-block-fails-open.md)
+- [One lost block failed every `open` of its round in another layout](bug-lost-block-fails-open.md)
 - [Machines from before a resize neither caught up nor stopped](bug-machines-from-before-a-resize.md)
 - [The manual's program went back to its checkpoint on one rank alone](bug-manual-goes-back-alone.md)
+- [`--max-absence` missed a cut-off host, and ended a rank that waited for nobody](bug-max-absence.md)
+- [A rank aborted when its memory ended short of any limit](bug-memory-ends-unseen.md)
+- [A return or a drain beside a lost host took away the majority](bug-move-beside-a-lost-host.md)
 - [With machines in other places, a store's name was not compared](bug-names-and-swapped-machines.md)
 - [A rank kept stray copies on the disk that its neighbour needed](bug-neighbour-keeps-strays.md)
 - [A job gave up blocks on the word of an empty newcomer](bug-newcomers-word-loses-blocks.md)
@@ -116,6 +132,7 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [After one refused block, a join's fetching no longer counted as progress](bug-no-progress-after-refusal.md)
 - [A job that had left all its seeds' hosts never met again](bug-no-seed-left.md)
 - [Python: a checkpoint refused a NumPy integer as a round](bug-numpy-round-number.md)
+- [One old disk of three stopped the job as disputed](bug-one-old-disk-of-three-disputed.md)
 - [One unusable store left a communicator's other ranks waiting](bug-one-unusable-store-under-a-communicator.md)
 - [`open` in another layout mixed the records of two files](bug-open-mixes-two-copies.md)
 - [`open` of a pinned round hung when the rank's own file was bad](bug-open-pinned-hangs.md)
@@ -130,15 +147,18 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [Reads of two pinned rounds loaded a whole block for every chunk](bug-pinned-reads-thrash.md)
 - [Posts fill the seeds' links during a recovery](bug-posts-fill-the-seeds-links.md)
 - [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
+- [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
+- [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
 - [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
 - [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
-- [A start that is refused can first oust a block's last holder](bug-refused-start-ousts-a-holder.md)
+- [A start that was refused had first ousted a block's last holder](bug-refused-start-ousts-a-holder.md)
 - [A job with only checkpoints kept repaired files for good](bug-repaired-files-orphaned.md)
 - [Counting repeated keys in a sparse array took 2.5 kB a key](bug-repeated-sparse-keys.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
 - [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
+- [A new store's reserve took the room that its state needed](bug-reserve-takes-the-states-room.md)
 - [Python: `join(resize=True)` was refused](bug-resize-as-a-flag.md)
 - [A resize deleted a block's second copy before it had made a new one](bug-resize-deletes-second-copy.md)
 - [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
@@ -147,8 +167,11 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [`restore` hung when one copy gave EIO and the other's holder was dead](bug-restore-hangs-on-read-error.md)
 - [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
 - [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
+- [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [A single seed whose name was a loopback address on its machine was never reached](bug-seed-is-own-loopback-name.md)
+- [A seed's name that had gone stranded the job](bug-seed-name-gone.md)
 - [A seed refused `coscatter status` while slow stores were opening](bug-seed-vacant-while-stores-open.md)
+- [A job that had left its seeds could take in no empty disk and no new spare](bug-seedless-job-takes-no-machine.md)
 - [Absorbers' shares joined apart, and split a drained host](bug-shares-join-apart.md)
 - [Python: an accumulation wrapped a single value in silence, and copied it for every write](bug-single-value-cast.md)
 - [A gather that skips exceeded the memory bound](bug-skipping-gather-beyond-bound.md)
@@ -156,19 +179,29 @@ A second reading of the changed tests found these. They have yet to be made as s
 - [The spare of a closed job joined the next one](bug-spare-of-last-job.md)
 - [After a takeover, the printed commands did not resume the job](bug-spare-prints-useless-resume.md)
 - [The only spare took one of two small hosts, and the job stalled](bug-spare-takes-half-a-host.md)
+- [After takeovers, the next batch job started from step 0](bug-spares-stores-left-behind.md)
 - [A sparse result took the memory of its whole block](bug-sparse-result-turns-dense.md)
+- [A store that a rank had left passed for its current one](bug-stale-store-passes-for-current.md)
 - [A start took the wrong history, or began a new one](bug-start-passes-over-another-history.md)
+- [A first start failed in a folder of the mode 1733](bug-store-in-unlistable-folder.md)
 - [A sparse stored scatter aborted a rank that was short of address space](bug-store-queue-aborts.md)
+- [A launcher trusted a stranger's file in its store](bug-strangers-bookmark.md)
 - [After a shrink, a full disk never gave up its stray copies](bug-stray-copies-after-shrink.md)
+- [Open: a successor that cannot fetch its blocks keeps its rank](bug-successor-without-blocks-keeps-its-rank.md)
+- [A rank that was taken back ended its machine, or could not get its folder](bug-take-back-ends-its-machine.md)
 - [Tidewater resumed a storm that had other steps](bug-tidewater-resumes-another-storm.md)
-- [Open: two refusals do not hold under `torchrun`](bug-torchrun-is-unguarded.md)
+- [Two refusals did not hold under `torchrun`](bug-torchrun-is-unguarded.md)
 - [By default, data left the seeds' tunnel](bug-traffic-leaves-tunnel.md)
 - [Two finished drains revived each other](bug-two-drains-never-end.md)
 - [Two parts of one job both committed](bug-two-halves-commit.md)
+- [Two leases together replaced most voters](bug-two-leases-replace-most-voters.md)
 - [Under the umask 777, stores and keys had the mode 000](bug-umask-takes-owners-rights.md)
+- [The simulator's umpire could not read the labels of blocks](bug-umpire-reads-no-labels.md)
+- [Hung writers on a shared store were not always fenced](bug-unfenced-writers.md)
 - [Files that a crash had left unfinished stayed in annexed stores](bug-unfinished-files-in-annexed-stores.md)
 - [Two reads of one unreadable file made a holder's other blocks *unavailable*](bug-unreadable-file-blocks-holder.md)
 - [A read error on an owner's file stalled its partner, though the block was in memory](bug-unreadable-file-stalls-partner.md)
+- [An unreadable last copy held up all rounds without an error](bug-unreadable-last-copy-hangs.md)
 - [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
 - [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)

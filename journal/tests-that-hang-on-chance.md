@@ -80,9 +80,9 @@ Every scene was run with other draws: the quick ones 12 times, the slower ones 4
 | a kill on links of 24 Mbit/s | 1 of 3 | [a broken promise](bug-bulk-of-a-doomed-round.md) | The library is fixed, and the scene unchanged. |
 | four of tested backups | up to 3 of 12 | None of their 80 kills came just as the round was decided, so they had nothing to check. | One more kill is aimed at that very step. |
 | a long fetch | 1 of 12 | The drawn checkpoint was too short. | Its size is fixed. |
-| links that must not idle | 3 of 12 | Twice, a last message for the slow host waited for its credit, which counted as idling. Once a link idled for 7 ticks, where 6 are allowed. | That last wait is left out. Each link has the same limit, over four jobs together. |
+| links that must not idle | 3 of 12 | Twice, a last message for the slow host waited for its credit, which counted as idling. Once a link idled for 7 ticks, where 6 are allowed. | **Looser:** that last wait is left out, and each link's limit is for four jobs together. |
 | the first step among distant hosts | 1 of 3 | One job in about a hundred takes 4.1 times as long as its second step, where 4 is allowed. | **Looser:** 3 of 32 may reach 4, and none 5. |
 | equal links beside a slow one | 2 of 3 | The median was 1.34 and 1.36, so 1.25 had been luck. | **Looser:** it must stay under the 1.5 that the slow link must pass. The expected failure keeps 1.25. |
 | the weight of a link that has recovered | 3 of 3 | [A slow way back](bug-recovered-link-stays-spared.md). | **Looser:** within 12 steps. An expected failure keeps the 2. |
 
-The last four are tests of speed or statistics, with no promise behind them. Those three stay open because they need work on speed.
+The last four are tests of speed or statistics, with no promise behind them. They stay open because they need work on speed.
