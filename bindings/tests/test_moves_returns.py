@@ -4,6 +4,7 @@ import itertools
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from machines import Machines
@@ -150,4 +151,46 @@ def test_a_returning_host_waits_for_an_absorber_that_is_paused_with_the_last_cop
     job.signal(holder, signal.SIGCONT)
     hold.unlink()
     job.goes_on(lambda hosts: hosts.count("m4") == 2)
+    job.finish()
+
+
+@pytest.mark.parametrize("silence", ["before", "after"])
+def test_a_return_gives_way_to_the_takeover_of_a_host_with_which_it_would_cost_the_majority(job, silence):
+    job.environment |= TIMEOUT
+    job.start([2] * 4, "--max-restarts=3")
+    job.spare("s0")
+    job.kill("m2")
+    job.goes_on()
+    holds = [job.touch("hold-m2"), job.touch("hold-s1")]
+    if silence == "before":
+        job.kill("m0")
+    job.spare("s1")
+    job.boot(2)
+    if silence == "after":
+        job.hear("m2", "moving ranks")
+        job.kill("m0")
+    job.hear("s1", "taking over")
+    assert job.said("m2").count("moving ranks") == job.said("m2").count("are ended before they join")
+    for hold in holds:
+        hold.unlink()
+    job.goes_on(lambda hosts: hosts.count("m2") == hosts.count("s1") == 2)
+    job.finish()
+
+
+def test_a_host_that_returns_to_a_job_without_a_leader_ousts_no_running_rank(job):
+    job.environment |= TIMEOUT
+    job.start([2] * 4)
+    job.spare("s0")
+    job.kill("m2")
+    job.goes_on()
+    job.kill("m0", "m1")
+    # A spare meets the job once another machine has the seed.
+    job.spare("s1")
+    job.kill("s1")
+    job.boot(2)
+    time.sleep(6)
+    assert len(job.events("start", host="m2")) == 2
+    job.boot(0)
+    job.boot(1)
+    job.goes_on(lambda hosts: hosts.count("m2") == 2)
     job.finish()

@@ -77,9 +77,9 @@ impl Reserves {
             self.returning = Some((offer.taker, mail.now + lease_time(settings)));
         }
         let Purpose::Return(wanted) = &offer.purpose else { return false };
-        self.poller != Poller::Leader
-            && (self.returning.is_some_and(|(taker, until)| taker == offer.taker && mail.now < until)
-                || wanted.iter().all(|it| self.restarted.contains(&it.0) || !is_given_up(mail, it.0)))
+        let has_begun = self.returning.is_some_and(|(taker, until)| taker == offer.taker && mail.now < until);
+        (self.poller != Poller::Leader && has_begun)
+            || wanted.iter().all(|it| self.restarted.contains(&it.0) || !is_given_up(mail, it.0))
     }
 
     pub fn hear(&mut self, now: Time, rank: Rank) {
