@@ -15,4 +15,4 @@ A poll through the leader, as spares have, was not needed: every rank knows whic
 
 **Cost.** In that window a newcomer waits for the fetch, or for 1 s if its predecessor is silent.
 
-**What stays.** The later start still wins over a holder that hangs, and over both holders of a block if they are replaced at once. It then stops as *stores missing*, and loses nothing.
+**What stays.** The later start still wins over a holder that hangs, and over both holders of a block if they are replaced at once. It then stops as *stores missing*, and loses nothing: `known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop`.

@@ -18,6 +18,15 @@ Each epoch also records the blocks that it has given up. That ends two needless 
 The other checks had been lax. The umpire now accepts *stores missing* only if every named rank has had another store, and some block was on no disk since the last complete recovery. The main model declares a loss only where a quorum is lost.
 
 **Cost.** The state has format 7, which 0.2.0 refuses. A replaced store saves once more. If the last copy of a block turns out to be damaged while a new store catches up, ranks that should hold it stop, a survivor too, and the job needs a declaration. It used to go on without the block.
-A state records at most 512 runs of lost blocks, and asks again for any beyond those. Stores of earlier releases answer for their ranks, as they did.
+A state records at most 512 runs of lost blocks, and asks again for any beyond those. An earlier release's job that lacks a block, and has no commit in its last epoch, needs one declaration.
 
 **What failed.** The first repair counted a store that had promised the last epoch's number, and lost blocks more often. Undoing it was not enough. A number does not say which epoch was promised, so the record is of ids.
+
+**A test of this fix** found four more:
+
+| how it showed | cause | fix |
+|---|---|---|
+| A new store that had only taken in another rank's blocks passed for current. | A block of the last commit stood for a vote, whoever had stored it. | It counts only in a store that has promised that epoch as a rank's own: `a_new_store_that_has_only_taken_in_another_ranks_blocks_does_not_pass_for_current`. |
+| So did a folder that 0.2.0 had annexed. | Every upgraded store answered for its rank. | It needs such a vote too: `a_store_that_was_annexed_does_not_pass_for_its_ranks_current_one`. |
+| A store was refused if 0.2.0 had been killed while upgrading it. | Its state has only a memory, which the new step did not expect. | `a_state_of_format_6_may_have_only_its_memory` |
+| While a lost block was kept, any left-over folder with a kept block stopped a start. | A rank knew only that some block was lost. | It compares with the recorded losses: `a_folder_that_is_left_over_stops_no_rank_for_a_lost_block_that_it_lacks_too`. |

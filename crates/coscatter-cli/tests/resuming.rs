@@ -791,21 +791,34 @@ fn the_printed_command_begins_no_job_once_its_folder_has_been_cleared() {
     assert!(is_empty(temporary.path()));
 }
 
+/// Runs `cases`, each with a store of its own, and goes on after any failure.
+fn loop_over(folder: &Path, options: &str, cases: &str, end: &str) -> Ended {
+    let script = format!(
+        "for case in {cases}; do COSCATTER_WORLD=$case COSCATTER_STORE=$COSCATTER_STORE/$case \
+         \"$0\" --exact rank --ignored --nocapture; done; true"
+    );
+    let mut command = run(&format!("{options} --store {}", folder.display()));
+    Job::start(command.args(["sh", "-c", &script]).arg(this_program()).env("END", end)).wait()
+}
+
+/// These are also the stores of a launch that has ended in its first case.
+#[test]
+#[should_panic(expected = "the second case has begun again")]
+fn known_issue_a_resized_loop_misses_the_store_of_a_case_that_ran_after_a_failed_one() {
+    let folder = tempdir().unwrap();
+    loop_over(folder.path(), "-n 1", "a b", "crash");
+    std::fs::remove_dir_all(folder.path().join("b")).unwrap();
+    let ended = loop_over(folder.path(), "-n 2 --resize", "a b", "close");
+    assert_ne!(counts(&ended.stdout), ["2", "1"], "the second case has begun again");
+}
+
 #[test]
 fn a_resized_loop_begins_a_case_only_after_one_that_was_unfinished() {
     let cases = [(None, &[][..]), (Some("close"), &["2"]), (Some("crash"), &["2", "1"])];
     for (ranks, (first_end, expected)) in [1, 2].into_iter().flat_map(|it| cases.map(|case| (it, case))) {
         let folder = tempdir().unwrap();
-        let launch = |options: String, cases: &str, end: &str| {
-            let script = format!(
-                "for case in {cases}; do COSCATTER_WORLD=$case COSCATTER_STORE=$COSCATTER_STORE/$case \
-                 \"$0\" --exact rank --ignored --nocapture; done; true"
-            );
-            let mut command = run(&format!("{options} --store {}", folder.path().display()));
-            Job::start(command.args(["sh", "-c", &script]).arg(this_program()).env("END", end)).wait()
-        };
-        first_end.into_iter().for_each(|end| _ = launch("-n 3".into(), "a", end));
-        let ended = launch(format!("-n {ranks} --resize"), "a b", "close");
+        first_end.into_iter().for_each(|end| _ = loop_over(folder.path(), "-n 3", "a", end));
+        let ended = loop_over(folder.path(), &format!("-n {ranks} --resize"), "a b", "close");
         assert_eq!(counts(&ended.stdout), expected, "{ranks} rank(s) after {first_end:?}: {ended:?}");
     }
 }

@@ -106,9 +106,7 @@ pub fn upgraded_state(
     (location, origin): (Option<Location>, Origin),
     parting_yes: Option<(EpochId, Round)>,
 ) -> Vec<u8> {
-    // Those releases gave up blocks unrecorded, and such a job must resume.
-    let mut tenure = Tenure::default();
-    memory.epoch.iter().for_each(|it| _ = tenure.add(it.number, it.id));
+    let tenure = Tenure::upgraded(memory);
     SavedMembers { location, origin, parting_yes, tenure, ..SavedMembers::default() }.encode_with(memory)
 }
 

@@ -13,15 +13,23 @@ use coscatter_base::{CommitState, EpochId, LostStores, MemberInfo, Rank, Round, 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// How many epochs a store records. Each takes up to 20 bytes, and forgetting one can only cost a declaration.
+/// How many epochs a store records. Each takes up to 21 bytes, and forgetting one can only cost a declaration.
 const MAX_TENURE: usize = 32;
 
 /// Blocks of one history, each by its round and its owner.
 pub type Blocks = BTreeSet<(Round, Rank)>;
 
-/// The numbers and ids of the recent epochs in which a store answers for its rank, the earliest first.
+/// The recent epochs that a store has promised as a rank's own, the earliest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Tenure(Vec<(u64, EpochId)>);
+pub struct Tenure(Vec<Membership>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Membership {
+    number: u64,
+    id: EpochId,
+    /// The store answers for its rank in that epoch.
+    answers: bool,
+}
 
 /// What an epoch knows of blocks that its stores may lack. Rank 0 sends it with the order to promise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,25 +52,44 @@ impl Tenure {
         rank: Rank,
     ) {
         let earliest = memory.epoch.iter().chain(last).map(|it| it.number).min();
-        self.0.retain(|(its, _)| Some(*its) >= earliest);
-        if !custody.replaced.contains(&rank) {
-            self.add(number, custody.epoch);
-        }
+        self.0.retain(|it| Some(it.number) >= earliest);
+        self.enter(number, custody.epoch).answers = !custody.replaced.contains(&rank);
+    }
+
+    /// That of a store which has `memory` from an earlier release. Only a commit in its epoch can show that it answers.
+    pub fn upgraded(memory: &Memory) -> Tenure {
+        Tenure(
+            memory
+                .epoch
+                .iter()
+                .map(|it| Membership { number: it.number, id: it.id, answers: false })
+                .collect(),
+        )
     }
 
     /// The store answers for its rank in this epoch. True if that is news.
     pub fn add(&mut self, number: u64, id: EpochId) -> bool {
-        let is_new = !self.has(id);
-        self.0.extend(is_new.then_some((number, id)));
-        // The first is what a run of failed attempts goes on from.
-        if self.0.len() > MAX_TENURE {
-            self.0.remove(1);
-        }
-        is_new
+        !std::mem::replace(&mut self.enter(number, id).answers, true)
+    }
+
+    fn enter(&mut self, number: u64, id: EpochId) -> &mut Membership {
+        let at = self.0.iter().position(|it| it.id == id).unwrap_or_else(|| {
+            // The first is what a run of failed attempts goes on from.
+            if self.0.len() >= MAX_TENURE {
+                self.0.remove(1);
+            }
+            self.0.push(Membership { number, id, answers: false });
+            self.0.len() - 1
+        });
+        &mut self.0[at]
     }
 
     pub(super) fn has(&self, epoch: EpochId) -> bool {
-        self.0.iter().any(|(_, id)| *id == epoch)
+        self.0.iter().any(|it| it.id == epoch)
+    }
+
+    fn answers_in(&self, epoch: EpochId) -> bool {
+        self.0.iter().any(|it| it.id == epoch && it.answers)
     }
 }
 
@@ -146,11 +173,12 @@ impl RecoveryState {
         let last = self.successor(&branch.memory).map_or(old.id, |(id, _)| *id);
         // A commit shows that all ranks had caught up, also to one that was killed before it saved that.
         let commit = CommitId::last_in(&branch.memory.heard, old.history).filter(|it| it.epoch == last);
-        let has_voted =
-            |it: &Account| it.has(old) && commit.is_some_and(|of| it.decided.max(it.stored) >= of.round);
+        let has_voted = |it: &Account| {
+            it.tenure.has(last) && commit.is_some_and(|of| it.decided.max(it.stored) >= of.round)
+        };
         // With another size, blocks have other holders, and stores that are not here may have some.
         let answers = |it: &Account| {
-            (it.tenure.has(last) || has_voted(it))
+            (it.tenure.answers_in(last) || has_voted(it))
                 && it.origin.fence != Fence::Copied
                 && old.size as usize == size
         };

@@ -273,4 +273,53 @@ fn a_store_that_was_annexed_does_not_pass_for_its_ranks_current_one() {
         trial.job.lose_disk(rank, true);
     }
     missing(Some(trial.refuse(&stores)), &[5, 7]);
+
+    // Earlier releases recorded nothing of that.
+    for store in &mut stores {
+        let (memory, _) = coscatter_base::codec::decode_prefix(store.saved.as_ref().unwrap()).unwrap();
+        store.saved = Some(coscatter_control::upgraded_state(&memory, Default::default(), None).into());
+    }
+    missing(Some(trial.refuse(&stores)), &[5, 7]);
+}
+
+/// A start that is killed while it annexes leaves such stores.
+#[test]
+fn a_new_store_that_has_only_taken_in_another_ranks_blocks_does_not_pass_for_current() {
+    let mut trial = job(&[0, 1, 2, 3, 4, 5, 6, 7], 0);
+    trial.pass(ms(100));
+    let mut stores = trial.power_off();
+    for rank in [5, 7] {
+        stores[rank] = Image { sealed: stores[rank - 1].sealed.clone(), ..empty(rank as u64) };
+        trial.job.lose_disk(Rank(rank as u32), false);
+    }
+    missing(Some(trial.refuse(&stores)), &[5, 7]);
+}
+
+#[test]
+fn a_folder_that_is_left_over_stops_no_rank_for_a_lost_block_that_it_lacks_too() {
+    let (mut trial, stores) = after_a_declared_loss();
+    trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
+    trial.job.kill(trial.job.newest(Rank(4)));
+    let moved = trial.start_afresh(4, 4);
+    trial.await_join(moved);
+    trial.pass(ms(1000));
+    let disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
+    disks[0].beside.borrow_mut().insert(Rank(4), stores[4].clone());
+    (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
+    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+}
+
+#[test]
+#[should_panic(expected = "both holders have been ousted")]
+fn known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop() {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0);
+    trial.pass(ms(3000));
+    // Or the first could catch up before the second is on a roster.
+    trial.job.set_paused(3, true);
+    let newcomers = [1, 2].map(|rank| trial.start_afresh(rank, 4 + rank as usize));
+    trial.pass(ms(1000));
+    trial.job.set_paused(3, false);
+    trial.pass(ms(20_000));
+    missing(trial.stop_of(newcomers[0]), &[1, 2]);
+    assert!([1, 2].iter().any(|&pid| trial.stop_of(pid).is_none()), "both holders have been ousted");
 }

@@ -141,7 +141,10 @@ fn note_of_resuming(config: &Config, script: Option<&Script>) -> Option<Note> {
             .as_ref()
             .filter(|_| config.start.is_none() && !config.is_introduced && config.size > 1);
         let launch = key.map(|it| it.tag(&[b"resumed"]));
-        used::own_notes(script).note(digest((launch, config.rank, config.size, config.restarts)))
+        // A launch of one rank has no id by which to find its script.
+        let launched = (config.size == 1).then(launched_process).flatten();
+        let notes = launched.map_or_else(|| used::own_notes(script), |pid| used::notes_of(&pid));
+        notes.note(digest((launch, config.rank, config.size, config.restarts)))
     })
 }
 

@@ -53,8 +53,11 @@ impl Release {
             (memory, members) if self == Release::Format5 && !members.is_empty() => {
                 v5::state(&memory, members)
             }
-            (memory, members) if self == Release::Format6 => v6::state(&memory, members),
+            (memory, members) if self == Release::Format6 && !members.is_empty() => {
+                v6::state(&memory, members)
+            }
             // Before format 5 only claims follow, and their processes cannot talk to this version.
+            // A later release that has upgraded such a state has written its memory alone.
             (memory, _) => Ok(upgraded_state(&memory, Default::default(), None)),
         }
     }

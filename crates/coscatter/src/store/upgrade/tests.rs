@@ -105,3 +105,12 @@ fn an_unversioned_block_gives_the_same_records_in_batches_of_any_size() {
         assert!(whole[first..].starts_with(&batch.records));
     }
 }
+
+#[test]
+fn a_state_of_format_6_may_have_only_its_memory() {
+    let memory = Memory { promised: 3, ..Memory::default() };
+    assert_eq!(
+        decode_prefix::<Memory>(&Release::Format6.state(&encode(&memory)).unwrap()).unwrap().0,
+        memory
+    );
+}
