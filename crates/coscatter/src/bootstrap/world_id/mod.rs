@@ -128,7 +128,7 @@ fn applicant(config: &Config, name: u64) -> Applicant {
         part: config.enclosing.part(config.size),
         attempt,
         has_own_folder: config.launchers_folder().is_some(),
-        has_lease: crate::observe::has_lease(config),
+        has_lease: false,
     }
 }
 

@@ -102,7 +102,9 @@ fn open_here(config: &Config, key: &Key, joining: &Joining) -> Result<Box<Opened
         if config.resize {
             await_release(folder.place.path(), config.join_timeout / 2);
         }
-        let (mut store, found) = Store::open(folder.place.clone(), joining.applicant.clone())?;
+        let mut applicant = joining.applicant.clone();
+        applicant.has_lease = crate::observe::has_lease(config);
+        let (mut store, found) = Store::open(folder.place.clone(), applicant)?;
         if !folder.is_outdated().map_err(unchosen(config))? {
             folder.prepare_close();
             store.in_use = folder.in_use.clone();
