@@ -198,3 +198,31 @@ fn known_issue_a_rank_is_not_taken_back_when_its_successor_has_joined_and_cannot
     site.unplug(3);
     site.commit();
 }
+
+#[test]
+#[should_panic(expected = "are missing or old")]
+fn known_issue_a_takeover_stops_if_its_host_was_lost_just_as_the_ranks_of_a_drain_joined() {
+    for (lost, steps) in [0, 1, 3].into_iter().flat_map(|lost| (0..40).map(move |it| (lost, 10 * it))) {
+        let mut site = Site::new(1);
+        let host = site.trial.job.scenario.host_name(2);
+        site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+        site.launchers[4].load_time = Some(ms(100));
+        site.await_grants(4, 1);
+        site.drain = None;
+        site.trial.pass(ms(100));
+        site.launchers[4].run(&mut site.trial.job, &mut site.voters, &mut None).unwrap();
+        let successor = site.trial.job.newest(Rank(4));
+        while site.trial.job.processes[successor].disk.image.saved.is_none() {
+            site.trial.advance().unwrap();
+        }
+        (0..steps).for_each(|_| site.trial.advance().unwrap());
+        if site.machine_of(4) == Some(2) {
+            site.unplug(lost);
+            let end = site.trial.now() + ms(40_000);
+            site.until("time to pass", |site| site.trial.now() > end);
+            for stop in (0..site.trial.job.processes.len()).filter_map(|pid| site.trial.stop_of(pid)) {
+                assert!(matches!(stop, Stop::Superseded { .. }), "{stop}");
+            }
+        }
+    }
+}
