@@ -3,8 +3,7 @@
 use super::leases::MAX_MOVES;
 use super::missed::{lost_hosts, missed_ranks};
 use super::offer::{Cause, Draining, Move, Offer, Purpose, Seat, Verdict};
-use super::overlaps::{can_do_without, most_gone};
-use super::poll::Poll;
+use super::poll::{Poll, can_do_without, most_gone};
 use super::{GRANT_LIFE, Vacancies, is_called_for};
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Bug, Rank, Settings, Time, mix};

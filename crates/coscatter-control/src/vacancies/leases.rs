@@ -4,7 +4,7 @@
 //! so an owner and its partner are never both given away, whoever leads. Nor do the leases together have half of the voters.
 
 use super::offer::{Cause, Move, Offer};
-use super::overlaps::can_do_without;
+use super::poll::can_do_without;
 use coscatter_base::{MemberInfo, Rank, Roster, Time};
 use std::collections::{BTreeMap, BTreeSet};
 

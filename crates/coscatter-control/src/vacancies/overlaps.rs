@@ -9,19 +9,11 @@
 use super::Vacancies;
 use super::missed::{lost_hosts, missed_ranks, vacant_ranks};
 use super::offer::{Cause, Move};
+use super::poll::can_do_without;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Roster, Settings};
 use coscatter_channel::{Health, Mail};
 use std::collections::BTreeSet;
-
-/// How many of so many `voters` can be gone at once: under half. Of one or two that would be none, and no move could be made.
-pub(super) fn most_gone(voters: usize) -> usize {
-    (voters.saturating_sub(1) / 2).max(1)
-}
-
-pub(super) fn can_do_without(voters: &[Rank], is_gone: impl Fn(&Rank) -> bool) -> bool {
-    voters.iter().filter(|it| is_gone(it)).count() <= most_gone(voters.len())
-}
 
 impl Vacancies {
     /// Whether a drain or a return takes voters or holders that the takeover of a lost host needs.

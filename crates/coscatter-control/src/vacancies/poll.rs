@@ -2,10 +2,8 @@
 
 use super::holder::Question;
 use super::offer::Move;
-use super::overlaps::can_do_without;
-use super::reserves::Petition;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{Rank, Time};
+use coscatter_base::{MemberInfo, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +12,27 @@ use std::time::Duration;
 /// Answers that are older than this say too little about the present.
 pub(super) const POLL_LIFE: Duration = Duration::from_secs(3);
 pub(super) const REPEAT_GAP: Duration = Duration::from_millis(100);
+
+/// How many of so many `voters` can be gone at once: under half. Of one or two that would be none, and no move could be made.
+pub(super) fn most_gone(voters: usize) -> usize {
+    (voters.saturating_sub(1) / 2).max(1)
+}
+
+pub(super) fn can_do_without(voters: &[Rank], is_gone: impl Fn(&Rank) -> bool) -> bool {
+    voters.iter().filter(|it| is_gone(it)).count() <= most_gone(voters.len())
+}
+
+/// A request for a lease, with what a voter that has joined would take from its roster.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Petition {
+    pub of: Move,
+    pub holders: BTreeSet<Rank>,
+    pub is_renewal: bool,
+    pub voters: Vec<Rank>,
+    pub predecessors: Vec<MemberInfo>,
+    /// The moves that their takers have given back. No offer reaches a reserve.
+    pub released: Vec<u64>,
+}
 
 /// Each begins with the move's id and the number of the poll.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,29 +7,16 @@
 //! leases, so it does not vote before those have run out.
 
 use super::missed::{is_given_up, missed_ranks};
-use super::offer::{Cause, Move, Offer, Purpose};
-use super::poll::{Message, POLL_LIFE};
+use super::offer::{Cause, Offer, Purpose};
+use super::poll::{Message, POLL_LIFE, Petition};
 use super::restarted::POST_GAP;
 use super::{Vacancies, lease_time};
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Directory;
 use coscatter_base::codec::encode;
-use coscatter_base::{MemberInfo, Rank, Roster, Settings, Time};
+use coscatter_base::{Rank, Roster, Settings, Time};
 use coscatter_channel::Mail;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A request for a lease, with what a voter that has joined would take from its roster.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Petition {
-    of: Move,
-    holders: BTreeSet<Rank>,
-    is_renewal: bool,
-    voters: Vec<Rank>,
-    predecessors: Vec<MemberInfo>,
-    /// The moves that their takers have given back. No offer reaches a reserve.
-    released: Vec<u64>,
-}
 
 /// Who can poll for leases, as one voter sees it.
 #[derive(Clone, Copy, Default, PartialEq)]
