@@ -12,4 +12,7 @@ Any spare gives back ranks that cannot join, and waits on.
 
 **Cost.** On a shared store, a drain that fails after its taker has opened a folder restarts that rank.
 
+**The fix broke** a return now and then. A process that was fenced in mid-round reported that its disk had failed, so the round failed as *disk*, and programs gave up. A whole run of the tests found that.
+Such a write now gets no answer, and the process stops: `a_store_that_is_fenced_in_mid_round_reports_no_failure_of_its_disk`, which fails without that.
+
 **What failed.** The first fix gave each spare a subfolder, which [hid commits from later jobs](bug-spares-stores-left-behind.md).

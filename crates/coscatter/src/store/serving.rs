@@ -58,6 +58,26 @@ pub(crate) struct Serving {
 }
 
 impl Store {
+    /// Carries out `requests`. If a write fails because another process has the store, that is the error: the disk is not at fault,
+    /// and no round must fail for it.
+    pub(super) fn answer(
+        &mut self,
+        requests: impl IntoIterator<Item = DiskRequest>,
+        reply: &mut impl FnMut(DiskReply),
+    ) -> Result<()> {
+        use DiskReply::{Flushed, Saved, Sealed};
+        let mut held = Vec::new();
+        self.carry_out(requests, &mut |it| {
+            let has_failed = matches!(it, Saved(Err(_)) | Sealed(_, Err(_)) | Flushed(_, Err(_)));
+            if has_failed || !held.is_empty() { held.push(it) } else { reply(it) }
+        });
+        if !held.is_empty() {
+            self.check_standing()?;
+        }
+        held.into_iter().for_each(reply);
+        Ok(())
+    }
+
     /// Starts the store's thread. It reports each reply, or an error if it has died. [`Error::Io`](crate::Error::Io)
     /// means that another process has taken the store.
     pub fn serve(self, report: impl Fn(Result<DiskReply>) + Send + Sync + 'static) -> Result<Serving> {
@@ -108,7 +128,7 @@ impl Shared {
             let requests = self.backlog.take().into_iter().flatten();
             store.folder.follow_path();
             store.files.batch_bytes = self.batch_bytes.load(Relaxed);
-            store.carry_out(requests, reply);
+            store.answer(requests, reply)?;
             match order {
                 Order::Work if patrolled.elapsed() >= SCRUB_GAP => {
                     store.scrub(false, reply);
@@ -142,7 +162,8 @@ impl Shared {
         store.folder.seems_in_place().then_some(())?;
         store.files.batch_bytes = self.batch_bytes.load(Relaxed);
         let requests = self.backlog.take_light(LIGHT_BYTES)?.into_iter().flatten();
-        growing_a_file(|| store.carry_out(requests, &mut |reply| (self.report)(Ok(reply))));
+        growing_a_file(|| store.answer(requests, &mut |reply| (self.report)(Ok(reply))))
+            .unwrap_or_else(|error| (self.report)(Err(error)));
         Some(())
     }
 }

@@ -443,3 +443,15 @@ fn a_start_with_a_lease_fences_a_live_holder_whose_lock_does_not_show() {
     let mut new = Store::open(Place::Given(folder.path().into()), applicant).unwrap().0;
     assert!(!saves(&mut old, "busy") && saves(&mut new, "new"));
 }
+
+#[test]
+fn a_store_that_is_fenced_in_mid_round_reports_no_failure_of_its_disk() {
+    for requests in [block(7, &["late"]), vec![DiskRequest::Save("late".into())]] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut old = open(folder.path()).0;
+        assert!(saves(&mut old, "old"));
+        let applicant = Applicant { has_lease: true, .."job".into() };
+        let _new = Store::open(Place::Given(folder.path().into()), applicant).unwrap();
+        assert!(old.answer(requests, &mut |_| panic!("it has answered")).is_err());
+    }
+}
