@@ -14,3 +14,5 @@ A voter without a leader also tells a returning launcher to wait while its ranks
 It asserts the rule at each grant. 16 of its first 100 seeds failed with the old code.
 
 **Cost.** A drain or a return waits while it would leave no majority, also for a voter that is only paused. A job of one or two voters can spare none, so there all must vote, as before.
+
+**Still open,** by reading. A returning host that reaches no seed but its own starts its ranks without a lease, and so escapes the rule. It has no test.

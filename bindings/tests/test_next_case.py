@@ -139,6 +139,18 @@ def test_a_lost_machines_next_case_is_refused_after_its_ranks_have_moved(tmp_pat
         job.goes_on(lambda hosts: "m2" in hosts)
 
 
+@pytest.mark.xfail(reason="a replacement joins whichever job of its name is running", raises=AssertionError)
+def test_known_issue_a_next_case_with_replace_is_refused(tmp_path):
+    with Machines(tmp_path) as job:
+        job.environment["CASE"] = "1"
+        job.start([1, 1, 1])
+        job.kill("m2")
+        job.environment["CASE"] = "2"
+        job.launch("next", "--first-rank=2", "--replace", ranks=1)
+        job.wait(lambda: job.commands["next"].poll() or job.events("step", host="next"), "a verdict")
+        assert not job.events("step", host="next")
+
+
 def test_the_tasks_of_an_array_are_refused_the_store_that_a_plain_run_has_made(tmp_path):
     said = run(*script("case_ 1; for task in 1 10; do SLURM_ARRAY_TASK_ID=$task case_ $task; done", tmp_path))
     assert sums(said) == [(1, 1)] and said.count("COSCATTER_WORLD=case@whole") == 2

@@ -94,9 +94,25 @@ COMMUNICATOR = """if True:
 """
 
 
-@pytest.mark.parametrize("setting, network", [("", "0"), ("fastest", "1")])
-def test_ranks_that_join_from_a_communicator_keep_to_its_network(setting, network):
-    program = sys.executable, "-c", COMMUNICATOR, COMMUNICATOR, "libcoscatter.so"
+def networks_of_communicator(text, setting):
+    program = sys.executable, "-c", text, text, "libcoscatter.so"
     folder = run("pkg-config", "--variable=libdir", "coscatter").strip()
     said = run(*apart(), "env", f"COSCATTER_INTERFACE={setting}", f"LD_LIBRARY_PATH={folder}", *program)
-    assert set(re.findall(r"198\.18\.(\d)\.\d:", said)) == {network}
+    return set(re.findall(r"198\.18\.(\d)\.\d:", said))
+
+
+@pytest.mark.parametrize("setting, network", [("", "0"), ("fastest", "1")])
+def test_ranks_that_join_from_a_communicator_keep_to_its_network(setting, network):
+    assert networks_of_communicator(COMMUNICATOR, setting) == {network}
+
+
+@pytest.mark.xfail(
+    reason="only TCP connections show which network a communicator takes", raises=AssertionError
+)
+def test_known_issue_ranks_keep_to_the_network_of_a_communicator_without_tcp():
+    fabric = """with socket.create_connection(("198.18.0.1", 7000)) if rank else listener.accept()[0]:
+        link = socket.socket(fileno=int(os.environ["END"])) if rank else ends[0]"""
+    ends = """ends = socket.socketpair(); os.environ["END"] = str(ends[1].fileno())
+        other = subprocess.Popen(line, pass_fds=[ends[1].fileno()],"""
+    text = re.sub("link = .*", fabric, COMMUNICATOR).replace("other = subprocess.Popen(line,", ends)
+    assert networks_of_communicator(text, "") == {"0"}
