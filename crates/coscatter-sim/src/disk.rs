@@ -94,7 +94,7 @@ pub struct Disk {
     backups: Vec<Image>,
     /// The stores on its machine that no rank has as its own, and those of them that it has annexed.
     pub beside: Rc<RefCell<BTreeMap<Rank, Image>>>,
-    annexed: Vec<Rank>,
+    pub annexed: Vec<Rank>,
 }
 
 fn error() -> String {

@@ -323,3 +323,19 @@ fn known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop
     missing(trial.stop_of(newcomers[0]), &[1, 2]);
     assert!([1, 2].iter().any(|&pid| trial.stop_of(pid).is_none()), "both holders have been ousted");
 }
+
+/// The dead rank's successor may need that very store, and cannot greet anybody without its lock.
+#[test]
+#[should_panic(expected = "the store is still locked")]
+fn known_issue_a_start_that_waits_for_a_dead_rank_keeps_the_stores_that_it_has_annexed() {
+    let mut trial = job(&[0, 1, 2], 0);
+    let mut disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
+    let left = std::mem::replace(&mut disks[2].image, empty(2));
+    disks[1].beside.borrow_mut().insert(Rank(2), left);
+    (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
+    let pids = trial.newest();
+    trial.step_until(|job| !job.processes[pids[1]].disk.annexed.is_empty());
+    trial.job.kill(pids[2]);
+    trial.pass(ms(20_000));
+    assert!(trial.job.processes[pids[1]].disk.annexed.is_empty(), "the store is still locked");
+}
