@@ -204,3 +204,36 @@ def test_the_mpiruns_of_two_tasks_do_not_share_a_store(mpi, tmp_path):
         return run(*outer, mpi.launcher, "-n", 2, *script(f"case_ {10**task}", tmp_path))
 
     assert sums(as_task(0) + as_task(1)) == [(1, 2)]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--replace"],
+        pytest.param([], marks=pytest.mark.xfail(reason="the rank keeps the last job's command")),
+    ],
+)
+def test_a_resumed_job_takes_a_new_disk_on_a_machine_that_it_began_with_replace(tmp_path, options):
+    with Machines(tmp_path) as job:
+        job.environment["SLURM_JOB_ID"] = "1"
+        job.start([1, 1, 1])
+        job.kill("m0", "m1", "m2")
+        job.environment["SLURM_JOB_ID"] = "2"
+        job.boot(0)
+        job.wait(job.has_seed, "the first machine has the seed")
+        job.boot(1)
+        for given in ["--replace"], options:
+            run("rm", "-r", tmp_path / "m2")
+            steps = len(job.events("step", host="m2"))
+            job.launch("m2", "--first-rank=2", *given, ranks=1)
+            job.wait(
+                lambda n=steps: job.commands["m2"].poll() or job.events("step", host="m2")[n:], "a verdict"
+            )
+            assert job.commands["m2"].poll() is None, job.said("m2")
+            job.kill("m2")
+
+
+@pytest.mark.xfail(reason="a run without a join looks like a case that died early")
+def test_known_issue_a_case_is_tried_again_after_a_run_that_never_joins(tmp_path):
+    tries = "for try in 0 1; do DIES=1 case_ 1; COSCATTER_RESTARTS=$try case_ 1; done"
+    assert sums(launch(2, *script(tries, tmp_path))) == [(1, 2), (1, 2)]
