@@ -11,6 +11,7 @@ mod leases;
 mod leftovers;
 mod moves;
 mod newcomers;
+mod reimaged;
 mod resizes;
 mod vetoes;
 
