@@ -14,3 +14,11 @@ has not joined holds back for a commit, and only for one of its own (`Directory:
 **What to do.** Give `--via` to a host with an empty disk, or bring the hosts back one at a time.
 
 **Test.** `known_issue_a_live_job_gives_way_to_ranks_that_have_all_started_afresh`, in the simulator.
+
+**Tried, and not merged.** A member that yields to a process which has joined another history stopped as *forked*, with its last commit, and
+the winner logged a warning. That changed no message. With real processes, all three members said so and all three newcomers warned, in three
+runs of three. The simulator's recovery scenes passed, as did 1,600 seeds each of `duplicate-rank` and `disaster`. But the case that found the
+bug still failed: the live job stops, and the new one goes on from step 0.
+
+**Letting the live job go on** was thought through, and not built. If members only refused to yield, both jobs would run. All ranks of the
+new history must stop together, though they have commits too. That is a new rule for seats, which the model would have to check.
