@@ -150,6 +150,9 @@ impl Vacancies {
         let is_blocked = (is_leader || lacks_voters) && self.clear_the_way(mail, (settings, coordinator));
         self.reserves.hear_offer(mail.now, offer, roster);
         let is_held_back = self.reserves.holds_back(mail, settings, offer);
+        // Reserves vote for no return, and a stand-in's own record of one would keep the ranks from being taken back.
+        let is_return = matches!(offer.purpose, Purpose::Return(_));
+        let can_grant = is_leader && !(is_return && self.reserves.poller == Poller::StandIn);
         reply.verdict = match &offer.purpose {
             Purpose::Drain { host, at_once } => {
                 self.drains.hear(mail.now, coordinator, offer.taker, (host, *at_once));
@@ -167,7 +170,7 @@ impl Vacancies {
                 Verdict::Free(free)
             }
             _ if is_blocked => Verdict::Polling,
-            _ if is_leader => self.lead(mail, (settings, coordinator), offer),
+            _ if can_grant => self.lead(mail, (settings, coordinator), offer),
             _ if is_held_back => Verdict::Polling,
             _ if self.is_calm(mail, coordinator) => Verdict::NoVacancy,
             _ => Verdict::Undecided,

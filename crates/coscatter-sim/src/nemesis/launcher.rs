@@ -132,6 +132,12 @@ impl Launcher {
         self.leases.is_joining(rank)
     }
 
+    /// Takes on a `rank` that the machine's `last` launcher had taken over.
+    #[cfg(test)]
+    pub fn inherit(&mut self, last: &Launcher, rank: Rank) {
+        self.leases.inherit(last.members[&rank].clone());
+    }
+
     pub fn end(&mut self, job: &mut Job) {
         self.kill(job, &Vec::from_iter(self.processes.keys().copied()));
         self.has_ended = true;

@@ -11,30 +11,37 @@ struct Site {
     launchers: Vec<Launcher>,
     voters: Voters,
     drain: Option<Offer>,
+    /// Of each host.
+    ranks: u32,
 }
 
 impl Site {
     /// Without `spares`, all hosts absorb.
     fn new(spares: usize) -> Site {
-        let scenario = Scenario::clone(&job(&[0, 0, 1, 1, 2, 2, 3, 3], 1).job.scenario);
+        Site::of(4, 2, spares)
+    }
+
+    fn of(hosts: usize, ranks: u32, spares: usize) -> Site {
+        let placement = Vec::from_iter((0..hosts * ranks as usize).map(|it| (it / ranks as usize) as _));
+        let scenario = Scenario::clone(&job(&placement, 1).job.scenario);
         let mut trial = Trial::start(Scenario { fault_mix: FaultMix::Moves, ..scenario }).unwrap();
         trial.commit_among(&trial.newest());
         let job = &mut trial.job;
-        job.net.machines.resize_with(job.net.machines.len().max(4 + spares), Machine::default);
+        job.net.machines.resize_with(job.net.machines.len().max(hosts + spares), Machine::default);
         let launcher = |machine: usize| {
-            let own = Process::OnHost(Rank(2 * machine as u32), job.scenario.host_name(machine), None);
+            let own = Process::OnHost(Rank(ranks * machine as u32), job.scenario.host_name(machine), None);
             let purpose = match (machine, spares) {
-                (4.., _) => Purpose::Spare,
+                _ if machine >= hosts => Purpose::Spare,
                 (_, 0) => Purpose::Absorb(own),
                 _ => Purpose::Watch,
             };
-            let mut launcher = Launcher::new(job, machine, Offer::new(machine as u64, 2, purpose));
+            let mut launcher = Launcher::new(job, machine, Offer::new(machine as u64, ranks, purpose));
             launcher.load_time = Some(ms(0));
             launcher
         };
-        let launchers = (0..4 + spares).map(launcher).collect();
+        let launchers = (0..hosts + spares).map(launcher).collect();
         let voters = Voters::of(job.processes[0].roster.as_ref().unwrap());
-        Site { trial, launchers, voters, drain: None }
+        Site { trial, launchers, voters, drain: None, ranks }
     }
 
     fn until(&mut self, what: &str, is_done: impl Fn(&Site) -> bool) -> Duration {
@@ -67,7 +74,10 @@ impl Site {
     }
 
     fn await_return(&mut self, machine: usize) {
-        self.until("a return", |site| (0..2).all(|it| site.machine_of(2 * machine + it) == Some(machine)));
+        let ranks = self.ranks as usize;
+        self.until("a return", |site| {
+            (0..ranks).all(|it| site.machine_of(ranks * machine + it) == Some(machine))
+        });
         self.commit();
     }
 
@@ -85,12 +95,16 @@ impl Site {
         self.commit();
     }
 
-    fn run_again(&mut self, machine: usize, load_time: Duration) {
-        let job = &self.trial.job;
-        let own = (0..2).map(|it| (Rank(2 * machine as u32 + it), job.scenario.host_name(machine))).collect();
-        self.launchers[machine] =
-            Launcher::new(job, machine, Offer::new(100 + machine as u64, 2, Purpose::Return(own)));
-        self.launchers[machine].load_time = Some(load_time);
+    /// Gives the machine's last launcher.
+    fn run_again(&mut self, machine: usize, load_time: Duration) -> Launcher {
+        let (job, ranks) = (&self.trial.job, self.ranks);
+        let own = (0..ranks)
+            .map(|it| (Rank(ranks * machine as u32 + it), job.scenario.host_name(machine)))
+            .collect();
+        let mut next =
+            Launcher::new(job, machine, Offer::new(100 + machine as u64, ranks, Purpose::Return(own)));
+        next.load_time = Some(load_time);
+        std::mem::replace(&mut self.launchers[machine], next)
     }
 
     fn runs(&self, pid: Pid) -> bool {
@@ -138,7 +152,7 @@ fn a_return_that_has_its_lease_gives_way_to_a_takeover_that_needs_its_voter_or_i
 fn two_hosts_with_most_voters_return_one_after_the_other() {
     let mut site = Site::new(2);
     [0, 2].into_iter().for_each(|it| site.replace(it));
-    [0, 2].into_iter().for_each(|it| site.run_again(it, ms(2000)));
+    [0, 2].into_iter().for_each(|it| _ = site.run_again(it, ms(2000)));
     [0, 2].into_iter().for_each(|it| site.await_return(it));
     assert_eq!([0, 2].map(|it| site.launchers[it].grants), [1, 1]);
 }
@@ -171,6 +185,21 @@ fn a_restarted_voter_gives_away_a_host_only_if_it_misses_that_host_too() {
     assert_eq!(site.launchers[4].grants, 0);
     site.unplug(0);
     site.commit();
+}
+
+#[test]
+fn an_absorber_that_reboots_during_a_return_takes_its_share_back() {
+    let mut site = Site::of(3, 1, 0);
+    site.replace(1);
+    let absorber = site.machine_of(1).unwrap();
+    site.run_again(1, ms(300));
+    site.await_grants(1, 1);
+    site.kill(absorber);
+    site.until("the lease to end", |site| !site.launchers[1].is_replacing(Rank(1)));
+    let last = site.run_again(absorber, ms(0));
+    site.launchers[absorber].inherit(&last, Rank(1));
+    site.commit();
+    site.await_return(1);
 }
 
 #[test]
