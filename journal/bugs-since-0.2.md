@@ -5,8 +5,8 @@
 
 | build | runs |
 |---|---|
-| c0858a51, which is 0.2.0 | 1.43, 1.47, 1.39 |
-| 48f04518 | 1.39, 1.38, 1.40 |
+| c0858a51, which is 0.2.0 | 1.46, 1.39, 1.43 |
+| 62e1cf1f | 1.39, 1.34, 1.46 |
 
 The other costs are on each bug's page, and most were not timed. The largest:
 
@@ -26,6 +26,8 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more, within bounds.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and allow more.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
+- The test of a return beside a paused absorber no longer shows that a return waits for the last copies, since that host is now absorbed.
+- The new plots of `--fault-mix moves` bring back a lost host that has a last copy, which hides [an open bug](bug-successor-without-blocks-keeps-its-rank.md). The older plots get half of the seeds.
 
 ## The bugs
 
