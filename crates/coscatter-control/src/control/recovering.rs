@@ -426,7 +426,11 @@ impl Control {
     /// A process that is shut out says so, unless the job has gone on without a commit that its store has given.
     pub(super) fn with_lost_commit(&self, stop: Stop) -> Stop {
         let is_stored = self.settings.job_config.durability == Durability::Stored;
-        match (&stop, self.directory.rivals_epoch.as_deref().and_then(|epoch| self.memory.lost_by(epoch))) {
+        let lost = match self.directory.is_ousted_by_stranger {
+            true => self.memory.given,
+            false => self.directory.rivals_epoch.as_deref().and_then(|epoch| self.memory.lost_by(epoch)),
+        };
+        match (&stop, lost) {
             (&Stop::Superseded { rank }, Some(CommitId { round, .. })) if is_stored => {
                 Stop::Forked { ranks: vec![rank], round }
             }

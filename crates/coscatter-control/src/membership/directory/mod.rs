@@ -118,6 +118,8 @@ pub(crate) struct Directory {
     /// The greatest name that others hold for a process that this one succeeds, if its own is not above it.
     pub name_to_pass: Option<Incarnation>,
     is_superseded: bool,
+    /// The process that has this one's seat runs in another history, and so has none of its commits.
+    pub is_ousted_by_stranger: bool,
     /// The last epoch that this process has begun, and that of a rank which takes another process for this one's.
     epoch: Option<Box<Epoch>>,
     pub rivals_epoch: Option<Box<Epoch>>,
@@ -167,6 +169,7 @@ impl Directory {
             said_away: BTreeMap::new(),
             name_to_pass: None,
             is_superseded: false,
+            is_ousted_by_stranger: false,
             epoch: None,
             rivals_epoch: None,
             refusal: None,
@@ -342,6 +345,16 @@ impl Directory {
         }
         self.amended |= self.own.version() != version;
         self.is_superseded |= verdict == Verdict::Yields;
+        if self.epoch.as_ref().is_some_and(|it| rival.has_joined_other_than(it.history)) {
+            self.is_ousted_by_stranger |= verdict == Verdict::Yields;
+            if self.own.version() != version {
+                tracing::warn!(
+                    "this rank replaces its process at {}, which ran in another history: \
+                     this job has none of that one's commits",
+                    rival.member_info.address
+                );
+            }
+        }
         verdict
     }
 

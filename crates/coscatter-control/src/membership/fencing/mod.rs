@@ -129,6 +129,11 @@ impl Claim {
         self.joined.is_some_and(|(.., id)| !lineage.contains(&id))
     }
 
+    /// Whether it has joined another history than this.
+    pub fn has_joined_other_than(&self, history: EpochId) -> bool {
+        self.joined.is_some_and(|(its, ..)| its != history)
+    }
+
     /// Which joined the later epoch, if both have been in one history.
     fn compare_epochs(&self, other: &Claim) -> Option<Ordering> {
         let (ours, theirs) = self.joined.zip(other.joined)?;

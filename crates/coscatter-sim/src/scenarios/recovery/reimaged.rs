@@ -24,6 +24,14 @@ fn start_afresh_beside_the_job() -> (Trial, Vec<Pid>, Round) {
 }
 
 #[test]
+fn members_that_give_way_to_another_history_name_the_commit_that_it_lacks() {
+    let (trial, members, round) = start_afresh_beside_the_job();
+    for (rank, pid) in (0..).map(Rank).zip(members) {
+        assert_eq!(trial.stop_of(pid), Some(Stop::Forked { ranks: vec![rank], round }));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the live job has been ousted")]
 fn known_issue_a_live_job_gives_way_to_ranks_that_have_all_started_afresh() {
     let (trial, members, _) = start_afresh_beside_the_job();
