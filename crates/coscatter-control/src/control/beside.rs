@@ -120,8 +120,7 @@ impl Control {
 
     /// Whether this process may join, once it has caught up. It may not if a store beside its own has a block that no rank has.
     ///
-    /// The epoch names the blocks that it began without. Of others that turn out damaged, this rank learns only whether
-    /// the job `has_loss`. So it waits for that, if such a store has any kept block and no loss is known.
+    /// Of other ranks' blocks it learns only whether the job `has_loss`. So it waits for that, if such a store has any kept block.
     pub fn find_lost(
         &self,
         commit_state: &CommitState,
@@ -132,12 +131,9 @@ impl Control {
             self.name_stores(|store| store.blocks.iter().any(is_missed))
         };
         let is_kept = |id: &BlockId| commit_state.keeps(*id);
-        let given_up = &self.custody.given_up;
-        let is_lost =
-            |id: &BlockId| lost.contains(id) || (is_kept(id) && given_up.contains(&(id.round, id.owner)));
-        let cause = match (naming(&is_lost), naming(&is_kept)) {
+        let cause = match (naming(&|id| lost.contains(id)), naming(&is_kept)) {
             (Some(cause), _) => cause,
-            (None, Some(cause)) if given_up.is_empty() && has_loss? => cause,
+            (None, Some(cause)) if has_loss? => cause,
             _ => return Some(Ok(())),
         };
         Some(Err(Stop::CannotJoin { rank: self.settings.rank, cause }))
