@@ -59,6 +59,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Cases that shared a job's name, or a process, were summed](bug-cases-of-one-name.md)
 - [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
 - [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
+- [Open: a run without a join makes the next try another case](bug-check-run-stops-retries.md)
 - [The simulator called a recovery late while a checkpoint crossed narrow connections](bug-checkpoint-called-late.md)
 - [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
 - [The simulator called long jobs with checkpoints spinning](bug-checkpoints-called-spinning.md)
@@ -77,6 +78,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
 - [A drain onto a full disk succeeded, and stopped the job](bug-drain-onto-full-disk.md)
 - [Ranks moved onto a host that had just been drained](bug-drained-host-absorbs.md)
+- [After an earlier loss, a second block was given up beside a good copy](bug-earlier-loss-hides-a-good-copy.md)
 - [Open: a rank that passes `[], []` fails a scatter that is not of float64](bug-empty-lists.md)
 - [A rank 0 that enlarged its input's pipe got only 4 KiB](bug-enlarged-input-pipe.md)
 - [Swapping the shape and the parts of a grid aborted the program](bug-even-grid-of-a-billion-parts.md)
@@ -120,6 +122,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`read` panicked after a linear result was opened as a grid](bug-linear-result-opened-as-grid.md)
 - [Python: a list of 64-bit integers became floats](bug-list-of-64-bit-integers.md)
 - [The simulator called a job stuck while a checkpoint crossed a narrow connection](bug-long-fetch-called-stuck.md)
+- [Open: a takeover stops if its host was lost just as the ranks of a drain joined](bug-loss-as-a-drain-joins.md)
 - [One lost block failed every `open` of its round in another layout](bug-lost-block-fails-open.md)
 - [Machines from before a resize neither caught up nor stopped](bug-machines-from-before-a-resize.md)
 - [The manual's program went back to its checkpoint on one rank alone](bug-manual-goes-back-alone.md)
@@ -156,6 +159,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
 - [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
 - [A start that was refused had first ousted a block's last holder](bug-refused-start-ousts-a-holder.md)
+- [Open: reinstalled seed hosts start afresh, and oust the live job](bug-reimaged-seeds-start-afresh.md)
 - [A job with only checkpoints kept repaired files for good](bug-repaired-files-orphaned.md)
 - [Counting repeated keys in a sparse array took 2.5 kB a key](bug-repeated-sparse-keys.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
@@ -170,6 +174,9 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
 - [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
+- [Open: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
+- [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
+- [A host that returned during an election ousted running ranks](bug-return-in-an-election.md)
 - [A single seed whose name was a loopback address on its machine was never reached](bug-seed-is-own-loopback-name.md)
 - [A seed's name that had gone stranded the job](bug-seed-name-gone.md)
 - [A seed refused `coscatter status` while slow stores were opening](bug-seed-vacant-while-stores-open.md)
@@ -184,6 +191,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [After takeovers, the next batch job started from step 0](bug-spares-stores-left-behind.md)
 - [A sparse result took the memory of its whole block](bug-sparse-result-turns-dense.md)
 - [A store that a rank had left passed for its current one](bug-stale-store-passes-for-current.md)
+- [Open: a stalled start keeps an annexed folder locked](bug-stalled-annexer-keeps-lock.md)
 - [A start took the wrong history, or began a new one](bug-start-passes-over-another-history.md)
 - [A first start failed in a folder of the mode 1733](bug-store-in-unlistable-folder.md)
 - [A sparse stored scatter aborted a rank that was short of address space](bug-store-queue-aborts.md)
