@@ -110,6 +110,26 @@ def test_a_job_resumes_on_its_spares_though_the_hosts_that_they_replaced_start_t
     job.finish()
 
 
+@pytest.mark.xfail(reason="the absorber refuses the start before the job asks for the ranks that it had")
+def test_known_issue_a_job_resumes_on_all_machines_after_spares_and_an_absorber(job):
+    job.start([2] * 4, "--absorb")
+    job.spare("s0")
+    job.spare("s1")
+    for lost in ["m0", "m2", "m1"]:
+        job.kill(lost)
+        placed = job.goes_on()
+    job.kill(*job.commands)
+    assert set(placed) == {"s0", "s1", "m3"}
+    seen = len(job.events("step"))
+    for node in range(4):
+        job.boot(node)
+    for name in ["s0", "s1"]:
+        job.launch(name, "--spare")
+    job.wait(lambda: job.events("step")[seen:] or job.commands["m3"].poll() is not None, "a verdict")
+    assert "started elsewhere" not in job.said("m3")
+    job.finish()
+
+
 def test_a_spare_resumes_its_ranks_though_the_seed_has_an_empty_disk(job):
     job.start([2] * 5)
     job.spare("s0")

@@ -97,8 +97,10 @@ impl Leaseholder {
             }
             Succession::Failed => SECOND_THOUGHT,
             Succession::Absent if self.inherited.contains(&rank) => LATE_START,
-            // A machine's ranks stay together.
-            Succession::Wanted if self.inherited.contains(&rank) => return self.take_back_inherited(),
+            // A machine's ranks stay together. The start that wants them may itself have ousted them.
+            Succession::Wanted if self.former_members().contains(&rank) => {
+                return self.take_back(self.former_members());
+            }
             Succession::Absent | Succession::Wanted => return,
         };
         if sent >= *self.failed_since.entry(rank).or_insert(now) + patience {
@@ -110,10 +112,19 @@ impl Leaseholder {
 
     /// Has the launcher start all ranks that its machine had taken over, unless they are known to be another's.
     pub fn take_back_inherited(&mut self) {
-        for rank in self.inherited.clone() {
+        self.take_back(self.inherited.clone());
+    }
+
+    fn take_back(&mut self, ranks: BTreeSet<Rank>) {
+        for rank in ranks {
             self.forget(rank);
             self.duties.push_back(Duty::TakeBack(rank));
         }
+    }
+
+    /// The ranks whose stopped processes had joined, under this launcher or an earlier one.
+    fn former_members(&self) -> BTreeSet<Rank> {
+        self.offer.stopped.iter().filter(|it| matches!(it, Process::Member(..))).map(Process::rank).collect()
     }
 
     fn has_stopped(&self, rank: Rank) -> bool {
@@ -255,5 +266,30 @@ impl Leaseholder {
             self.note_stopped(Process::OnHost(seat.rank, self.host.clone(), Some(seat.incarnation)));
         }
         self.ranks_in(&lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coscatter_base::Incarnation;
+
+    #[test]
+    fn ousted_members_start_again_once_the_job_wants_the_store_of_one() {
+        let mut launcher = Leaseholder::new(Offer::new(1, 3, Purpose::TakeBack), "spare".into());
+        launcher.note_stopped(Process::Member(Rank(0), Incarnation(1)));
+        launcher.note_stopped(Process::Member(Rank(1), Incarnation(1)));
+        // This one never joined, so its store is of no use.
+        launcher.note_stopped(Process::OnHost(Rank(2), "spare".into(), None));
+        let mut duties_after = |seconds, absent: &[Rank], wanted: &[Rank]| {
+            let (now, mut reply) = (Duration::from_secs(seconds), Reply::new(6, Verdict::NoVacancy));
+            reply.note_absent(launcher.offer(), absent, wanted);
+            launcher.hear(now, now, &reply);
+            Vec::from_iter(std::iter::from_fn(|| launcher.poll(now)))
+        };
+        assert_eq!(duties_after(0, &[Rank(0)], &[Rank(2)]), []);
+        assert_eq!(duties_after(9, &[Rank(0)], &[Rank(2)]), []);
+        assert_eq!(duties_after(10, &[], &[Rank(1)]), [Rank(0), Rank(1)].map(Duty::TakeBack));
+        assert_eq!(duties_after(11, &[], &[Rank(1)]), []);
     }
 }
