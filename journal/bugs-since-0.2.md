@@ -26,6 +26,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more, within bounds.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and allow more.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
+- The test of a first case that dies before its join has no variant in which the cases share one name. Those can still be summed.
 - The test of a return beside a paused absorber no longer shows that a return waits for the last copies, since that host is now absorbed.
 - The new plots of `--fault-mix moves` bring back a lost host that has a last copy, which hides [an open bug](bug-successor-without-blocks-keeps-its-rank.md). The older plots get half of the seeds.
 
@@ -137,6 +138,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [After one refused block, a join's fetching no longer counted as progress](bug-no-progress-after-refusal.md)
 - [A job that had left all its seeds' hosts never met again](bug-no-seed-left.md)
 - [Python: a checkpoint refused a NumPy integer as a round](bug-numpy-round-number.md)
+- [Drained seed hosts that came back together ended the running job](bug-old-seeds-end-live-job.md)
 - [One old disk of three stopped the job as disputed](bug-one-old-disk-of-three-disputed.md)
 - [One unusable store left a communicator's other ranks waiting](bug-one-unusable-store-under-a-communicator.md)
 - [`open` in another layout mixed the records of two files](bug-open-mixes-two-copies.md)
@@ -173,6 +175,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`restore` hung when one copy gave EIO and the other's holder was dead](bug-restore-hangs-on-read-error.md)
 - [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
 - [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
+- [Open: a job that has used spares and an absorber does not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [Open: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
 - [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
