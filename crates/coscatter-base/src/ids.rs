@@ -51,6 +51,19 @@ pub struct BlockId {
 }
 
 impl Rank {
+    /// No job has more ranks.
+    #[doc(hidden)]
+    pub const MAX_COUNT: u32 = 1 << 20;
+
+    /// Decodes a job's number of ranks, which sizes tables and loops, from a peer or a disk.
+    #[doc(hidden)]
+    pub fn decode_count<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+        match u32::deserialize(from)? {
+            count @ 1..=Rank::MAX_COUNT => Ok(count),
+            _ => Err(serde::de::Error::custom("no job has that many ranks")),
+        }
+    }
+
     /// The owners whose blocks fall to this rank in a job of `size`, of a round that had so many `ranks`.
     #[doc(hidden)]
     pub fn stands_for(self, ranks: u32, size: usize) -> impl Iterator<Item = Rank> {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
-/// No job has more, and the text of a range must not make a list that fills the memory.
-const MOST_RANKS: usize = 1 << 20;
+/// The text of a range must not make a list that fills the memory.
+const MOST_RANKS: usize = Rank::MAX_COUNT as usize;
 
 /// The stores that some ranks had in one epoch. As text it is the value of `COSCATTER_LOST`, such as `0-1,4@9f3a6c1e22b07d45`.
 ///

@@ -12,6 +12,7 @@ pub struct CheckpointRecord {
     /// The epoch in which its blocks were made.
     pub epoch: EpochId,
     /// How many ranks the job had then, and so how many blocks there are.
+    #[serde(deserialize_with = "Rank::decode_count")]
     pub ranks: u32,
     /// The caller's tag.
     pub tag: u64,

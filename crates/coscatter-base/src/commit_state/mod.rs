@@ -27,6 +27,7 @@ pub struct Record {
     /// What it computed.
     pub spec: Spec,
     /// How many ranks the job had then, and so how many blocks there are.
+    #[serde(deserialize_with = "Rank::decode_count")]
     pub ranks: u32,
 }
 

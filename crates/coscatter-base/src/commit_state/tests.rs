@@ -151,3 +151,20 @@ fn a_checkpoint_and_its_rounds_outlast_any_number_of_scatters_and_go_with_the_ne
     assert_eq!((stored(&third), third.outcome(Round(202))), (vec![198, 199, 200, 203], Some(GATHERED)));
     assert!(third.extends(&first) && !after(&later, [failure(1)]).extends(&second));
 }
+
+#[test]
+fn a_record_with_a_number_of_ranks_that_no_job_has_is_malformed() {
+    let Outcome::Committed(record) = scatter(Round(1)) else { unreachable!() };
+    let most = Layout::MAX_RANKS as u32;
+    for (ranks, is_sound) in [(0, false), (1, true), (most, true), (most + 1, false), (u32::MAX, false)] {
+        let checkpoint = |ranks, pinned| {
+            let (round, epoch) = (Round(2), EPOCH);
+            let record = CheckpointRecord { round, epoch, ranks, tag: 0, item_bytes: 8, items: 0, pinned };
+            Outcome::Checkpointed(Arc::new(record))
+        };
+        let record = Record { ranks, ..record };
+        for outcome in [Outcome::Committed(record), checkpoint(ranks, vec![]), checkpoint(1, vec![record])] {
+            assert_eq!(decode::<Outcome>(&encode(&outcome)).is_ok(), is_sound, "{outcome:?}");
+        }
+    }
+}

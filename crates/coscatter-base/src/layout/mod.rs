@@ -60,7 +60,7 @@ pub struct LayoutError {
 
 impl Layout {
     /// More ranks are taken for a mistake, before they become a vast allocation.
-    pub const MAX_RANKS: usize = 1 << 20;
+    pub const MAX_RANKS: usize = Rank::MAX_COUNT as usize;
 
     /// Blocks of `ceil(cells / ranks)` cells. The last may be shorter or empty.
     pub fn blocks(cells: u64, ranks: usize) -> Layout {

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 /// A damaged file must not size our tables.
-const MAX_RANKS: u32 = 1 << 20;
+const MAX_RANKS: u32 = coscatter::Layout::MAX_RANKS as u32;
 
 pub struct Recording {
     files: Vec<PathBuf>,

@@ -57,6 +57,7 @@ pub struct Epoch {
     /// Its random name.
     pub id: EpochId,
     /// The number of ranks.
+    #[serde(deserialize_with = "Rank::decode_count")]
     pub size: u32,
     /// The voters, each with the name of its store.
     pub voters: Vec<(Rank, u64)>,

@@ -29,6 +29,7 @@ pub(crate) struct EpochSummary {
     number: u64,
     first_quorum_number: u64,
     history: EpochId,
+    #[serde(deserialize_with = "Rank::decode_count")]
     size: u32,
 }
 

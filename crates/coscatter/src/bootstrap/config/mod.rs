@@ -337,7 +337,7 @@ impl Config {
     pub(crate) fn settings(&self) -> Result<Settings> {
         let Config { rank, size, budget_bytes, keep, policy, timeout, planted, .. } = *self;
         let refuse = |setting: &str, problem: &str| Err(Error::bad_setting(setting, problem));
-        let Ok(size @ 1..) = u32::try_from(size) else {
+        let Ok(size @ 1..=Rank::MAX_COUNT) = u32::try_from(size) else {
             return refuse("COSCATTER_SIZE", &format!("a job cannot have {size} ranks"));
         };
         let least = JobConfig::min_budget_bytes(size);

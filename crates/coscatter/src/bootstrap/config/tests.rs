@@ -80,6 +80,7 @@ fn each_mistake_names_its_setting_and_the_cure() {
         ("COSCATTER_RANK=0", "COSCATTER_SIZE: is needed"),
         ("COSCATTER_SIZE=2", "COSCATTER_RANK: is needed"),
         ("COSCATTER_RANK=0 COSCATTER_SIZE=0", "cannot have 0 ranks"),
+        ("COSCATTER_RANK=0 COSCATTER_SIZE=1048577", "cannot have 1048577 ranks"),
         ("COSCATTER_RANK=2 COSCATTER_SIZE=2", "COSCATTER_RANK: is 2, but 2 rank(s) count from 0 to 1"),
         ("PMI_RANK=x PMI_SIZE=2", "PMI_RANK: \"x\" is not a whole number"),
         ("PMI_RANK=0 PMI_SIZE=2", "COSCATTER_KEY: several ranks need a secret"),

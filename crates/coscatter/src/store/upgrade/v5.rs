@@ -35,6 +35,7 @@ pub(super) struct Epoch {
     history: EpochId,
     number: u64,
     pub id: EpochId,
+    #[serde(deserialize_with = "Rank::decode_count")]
     size: u32,
     voters: Vec<(Rank, u64)>,
 }
