@@ -21,7 +21,21 @@ Sweeps by hand covered 17 calls, with one to four ranks and up to eight times th
 
 **Not run:** strict overcommit itself, which is a setting of the whole machine.
 
+## Layouts
+
+**How it showed.** Under the same `mmap`, making a layout of 8,192 boxes aborted the process, in any language.
+
+**Cause.** Its tables, the bindings' copies of the boxes and a halo's lists of them could not fail. Each box and each patch of the lattice was an allocation of its own, which used up the heap's reserve.
+
+**Fix.** Those lists are flat and fallible (`coscatter-base/src/lists.rs`), and the bindings convert one box at a time. The call gives *no memory*, and so does an `open` that must make the stored layout.
+`world.grid` fails its next round as *out of memory*. If it lacks memory after its last round, only that rank hears so, and its next `grid` gives the layout without a round, as after a doubt.
+One more round would have told all ranks, but would have changed the number of every later round of existing programs.
+
+**Tests.** `test_a_layout_without_memory_raises_and_is_made_once_there_is_room` and `test_a_layout_without_memory_is_an_error_in_c`. All their cases abort without the fix.
+
 ## Still open
 
 A library cannot choose a Rust program's allocator, and Rust's small allocations cannot fail. With the system's, memory that ends in the middle of a turn still aborts the rank. `coscatter::Allocator` avoids that.
-Lists with an item for each rank or box, which a caller's thread makes for a layout, cannot fail either: `test_known_issue_a_layout_without_memory_raises`.
+Stable Rust has no hook for a failed allocation, and `Box`, `BTreeMap` and `raft` have no form that can fail, so we know of no fix. `known_issue_a_rank_on_the_systems_allocator_survives_the_end_of_its_memory` shows it.
+
+Rust's `Layout::blocks` and `Layout::ranges` have no error for it, and panic without their 8 bytes a rank.

@@ -4,7 +4,7 @@ import re
 import sys
 
 import pytest
-from tools import PROGRAMS, launch, run
+from tools import PROGRAMS, build, launch, run
 
 PROGRAM = """if True:
     import coscatter, numpy as np, resource
@@ -42,12 +42,13 @@ def test_a_call_gives_the_answer_or_the_cause_wherever_memory_ends_without_a_lim
     assert launch(2, "env", refusing, sys.executable, REFUSED, call).count("passed") == 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a layout's tables cannot fail")
-def test_known_issue_a_layout_without_memory_raises(refusing):
-    program = """if True:
-        import contextlib, coscatter, ctypes, resource
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-        ctypes.CDLL(None).refuse_after(ctypes.c_long(0))
-        with contextlib.suppress(MemoryError):
-            coscatter.Layout.even_grid([1 << 16], [1 << 13])"""
-    run("env", refusing, sys.executable, "-c", program)
+LAYOUTS = PROGRAMS / "refused_layouts.py"
+
+
+@pytest.mark.parametrize("kind", re.findall(r'^ +"(\w+)": lambda', LAYOUTS.read_text(), re.MULTILINE))
+def test_a_layout_without_memory_raises_and_is_made_once_there_is_room(kind, refusing):
+    assert launch(2, "env", refusing, sys.executable, LAYOUTS, kind).count("passed") == 2
+
+
+def test_a_layout_without_memory_is_an_error_in_c(refusing):
+    assert "passed" in run("env", refusing, build("gcc", PROGRAMS / "refused_layouts.c"))

@@ -106,6 +106,12 @@ impl From<String> for Trouble {
     }
 }
 
+impl From<coscatter::NoMemory> for Trouble {
+    fn from(lack: coscatter::NoMemory) -> Trouble {
+        Error::of_layout(lack).into()
+    }
+}
+
 impl From<Error> for Trouble {
     fn from(error: Error) -> Trouble {
         let (status, round, ranks): (Code, u64, &[Rank]) = match &error {
@@ -116,7 +122,7 @@ impl From<Error> for Trouble {
             Error::Lost { round, owner } => (COSCATTER_LOST, round.0, &[*owner]),
             Error::Unavailable { round, owner, .. } => (COSCATTER_UNAVAILABLE, round.0, &[*owner]),
             Error::NoMemory { round, .. } => (COSCATTER_NO_MEMORY, round.0, &[]),
-            Error::NoMemoryForHalo { .. } => (COSCATTER_NO_MEMORY, 0, &[]),
+            Error::NoMemoryForHalo { .. } | Error::NoMemoryForLayout { .. } => (COSCATTER_NO_MEMORY, 0, &[]),
             Error::Usage(_) => (COSCATTER_USAGE, 0, &[]),
             Error::Config { .. } => (COSCATTER_BAD_SETTING, 0, &[]),
             Error::JoinTimeout { missing } => (COSCATTER_JOIN_TIMEOUT, 0, missing),

@@ -5,7 +5,7 @@ use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Layout, Order};
+use coscatter::{BoxList, GridError, Layout, Order};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::{from_ref, null};
@@ -75,7 +75,7 @@ impl Grid {
 }
 
 impl GridBox {
-    fn all(boxes: &[GridBox], rank: usize, dimensions: usize) -> Checked<Vec<Vec<Range<u64>>>> {
+    fn all(boxes: &[GridBox], rank: usize, dimensions: usize) -> Checked<BoxList> {
         boxes.iter().map(|its| its.ranges(rank, dimensions)).collect()
     }
 
@@ -180,17 +180,21 @@ pub unsafe extern "C" fn coscatter_layout_counted_boxes(
         let sound = usize::try_from(ranks).ok().filter(|&ranks| ranks <= Layout::MAX_RANKS);
         let ranks = sound.ok_or_else(|| format!("{ranks} is not a number of ranks"))?;
         let (shape, order) = grid.checked()?;
-        // SAFETY: the caller has this many counts and boxes, which are read only during this call.
-        let (counts, mut boxes): (Vec<usize>, _) = unsafe {
-            let given = || unsigned(args::items(counts, ranks, "counts")?.as_ref(), "`counts`");
-            let counts = if counts.is_null() { vec![1; ranks] } else { given()? };
-            (counts.clone(), args::items(boxes, counts.iter().sum(), "boxes")?.as_ref())
-        };
-        let next =
-            |(rank, &count)| GridBox::all(boxes.split_off(..count).unwrap_or_default(), rank, shape.len());
-        let boxes = counts.iter().enumerate().map(next).collect::<Checked<Vec<_>>>()?;
-        *layout =
-            grid.finish(Layout::from_boxes(shape, boxes, order, gaps).map_err(|error| error.to_string())?);
+        // SAFETY: the caller has this many counts, which are read only during this call.
+        let counts =
+            unsafe { args::items(counts, if counts.is_null() { 0 } else { ranks }, "counts")?.as_ref() };
+        if let Some(count) = counts.iter().find(|&&count| count < 0) {
+            return Err(format!("`counts` has {count}, but cannot be negative").into());
+        }
+        let counts = (0..ranks).map(|rank| counts.get(rank).map_or(1, |&count| count as usize));
+        // SAFETY: the same for the boxes.
+        let boxes = unsafe { args::items(boxes, counts.clone().sum(), "boxes")?.as_ref() };
+        let dimensions = shape.len();
+        let by_rank = counts.scan(boxes, |rest, count| rest.split_off(..count)).enumerate();
+        let by_rank = by_rank.map(|(rank, all)| all.iter().map(move |its| its.ranges(rank, dimensions)));
+        by_rank.clone().flatten().try_for_each(|its| its.map(drop))?;
+        let made = Layout::from_boxes(shape, by_rank.map(Iterator::flatten), order, gaps);
+        *layout = grid.finish(GridError::split(made)?.map_err(|error| error.to_string())?);
         Ok(())
     })
 }
@@ -210,7 +214,8 @@ pub unsafe extern "C" fn coscatter_layout_even_grid(
         // SAFETY: the caller has a number for each dimension.
         let parts: Vec<usize> =
             unsigned(unsafe { args::items(parts, shape.len(), "parts")?.as_ref() }, "`parts`")?;
-        *layout = grid.finish(Layout::even_grid(shape, parts, order).map_err(|error| error.to_string())?);
+        let made = Layout::even_grid(shape, parts, order);
+        *layout = grid.finish(GridError::split(made)?.map_err(|error| error.to_string())?);
         Ok(())
     })
 }

@@ -20,7 +20,7 @@ pub extern "C" fn coscatter_layout_blocks(
 ) -> Code {
     guard(|| {
         let layout = cleared(layout, "layout")?;
-        let blocks = Layout::blocks(cells, given(world, "world")?.0.size());
+        let blocks = Layout::try_blocks(cells, given(world, "world")?.0.size())?;
         *layout = Some(Box::new(LayoutHandle(blocks.with_components(components))));
         Ok(())
     })
@@ -40,7 +40,7 @@ pub unsafe extern "C" fn coscatter_layout_ranges(
         let ranks = usize::try_from(ranks).map_err(|_| format!("{ranks} is not a number of ranks"))?;
         // SAFETY: the caller has this many bounds, which are read only during this call.
         let bounds = unsafe { args::items(bounds, ranks + 1, "bounds")?.as_ref() };
-        let ranges = Layout::ranges(bounds.windows(2).map(|pair| pair[0]..pair[1]));
+        let ranges = Layout::try_ranges(bounds.windows(2).map(|pair| pair[0]..pair[1]))?;
         let ranges = ranges.map_err(|error| error.to_string())?;
         *layout = Some(Box::new(LayoutHandle(ranges.with_components(components))));
         Ok(())

@@ -27,7 +27,7 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         Error::Lost { round, owner } => ("Lost", Some(round), &[*owner]),
         Error::Unavailable { round, owner, .. } => ("Unavailable", Some(round), &[*owner]),
         Error::NoMemory { round, .. } => ("NoMemory", Some(round), &[]),
-        Error::NoMemoryForHalo { .. } => ("NoMemory", None, &[]),
+        Error::NoMemoryForHalo { .. } | Error::NoMemoryForLayout { .. } => ("NoMemory", None, &[]),
         Error::Usage(_) => ("UsageError", None, &[]),
         Error::Config { .. } => ("ConfigError", None, &[]),
         Error::JoinTimeout { missing } => ("JoinTimeout", None, missing),

@@ -47,20 +47,23 @@ pub(crate) fn ranges(given: &Bound<'_, PyAny>, shape: &[u64]) -> PyResult<Vec<Ra
     })
 }
 
-/// One box, or a sequence of any number.
-pub(crate) fn boxes(given: &Bound<'_, PyAny>, shape: &[u64]) -> PyResult<Vec<Vec<Range<u64>>>> {
-    let Some(items) = unless_unfit(given.py(), given.try_iter())? else {
-        return ranges(given, shape).map(|only| vec![only]);
-    };
-    let items: Vec<_> = items.collect::<PyResult<_>>()?;
+/// One box, or a sequence of any number. Each is converted in its turn, so that none takes memory that cannot fail.
+pub(crate) fn boxes<'a, 'py>(
+    given: &Bound<'py, PyAny>,
+    shape: &'a [u64],
+) -> PyResult<impl Iterator<Item = PyResult<Vec<Range<u64>>>> + use<'a, 'py>> {
+    Ok(listed(given)?.into_iter().map(|its| ranges(&its, shape)))
+}
+
+fn listed<'py>(given: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyTuple>> {
+    let py = given.py();
+    let Some(items) = unless_unfit(py, given.try_iter())? else { return PyTuple::new(py, [given]) };
+    let items = py.get_type::<PyTuple>().call1((items,))?.cast_into::<PyTuple>()?;
     // What an axis begins with is a number, if it is a sequence at all.
     let is_axis = |it: Bound<'_, PyAny>| PyResult::Ok(it.hasattr("step")? || it.hasattr("__len__")?);
     let is_box =
         |item: &Bound<'_, PyAny>| unless_unfit(item.py(), item.get_item(0))?.map_or(Ok(false), is_axis);
-    match items.first().map_or(Ok(true), is_box)? {
-        true => items.iter().map(|its| ranges(its, shape)).collect(),
-        false => Ok(vec![ranges(PyTuple::new(given.py(), items)?.as_any(), shape)?]),
-    }
+    if items.iter().next().as_ref().map_or(Ok(true), is_box)? { Ok(items) } else { PyTuple::new(py, [items]) }
 }
 
 pub(crate) fn only_box(layout: &Layout, rank: usize) -> PyResult<Vec<Range<u64>>> {

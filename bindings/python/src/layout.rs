@@ -1,10 +1,25 @@
 //! Which rank owns which cells.
 
 use crate::convert;
-use crate::errors::usage;
+use crate::errors::{raise, usage};
 use crate::grid;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use std::cell::OnceCell;
+
+fn no_memory(lack: coscatter::NoMemory) -> PyErr {
+    raise(coscatter::Error::of_layout(lack))
+}
+
+/// Gives `items` until any has raised, so that they need no list. The exception is left in `raised`.
+fn until_raised<T>(
+    raised: &OnceCell<PyErr>,
+    mut items: impl Iterator<Item = PyResult<T>>,
+) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        raised.get().is_none().then(|| items.next())??.map_err(|it| raised.set(it)).ok()
+    })
+}
 
 /// How a distributed array is cut into blocks, one for each rank, in rank order.
 #[pyclass(frozen, eq, module = "coscatter")]
@@ -17,6 +32,7 @@ impl Layout {
         periodic: Option<&Bound<'_, PyAny>>,
         components: u32,
     ) -> PyResult<Layout> {
+        let made = coscatter::GridError::split(made).map_err(no_memory)?;
         let layout = made.map_err(|error| usage(error.to_string()))?;
         let periodic = grid::periodic(periodic, layout.dimensions())?;
         Ok(Layout(layout.periodic(periodic).with_components(components)))
@@ -32,7 +48,9 @@ impl Layout {
         if ranks > coscatter::Layout::MAX_RANKS {
             return Err(usage(format!("a job cannot have {ranks} ranks; cells come first, then ranks")));
         }
-        Ok(Layout(coscatter::Layout::blocks(cells, ranks).with_components(components)))
+        Ok(Layout(
+            coscatter::Layout::try_blocks(cells, ranks).map_err(no_memory)?.with_components(components),
+        ))
     }
 
     /// One `range` for each rank. They follow each other from cell 0, and may be empty.
@@ -45,8 +63,10 @@ impl Layout {
             }
             Ok(block.getattr("start")?.extract()?..block.getattr("stop")?.extract()?)
         };
-        let blocks: Vec<_> = blocks.try_iter()?.map(|block| bounds(block?)).collect::<PyResult<_>>()?;
-        let layout = coscatter::Layout::ranges(blocks).map_err(|error| usage(error.to_string()))?;
+        let (blocks, raised) = (blocks.try_iter()?.map(|block| bounds(block?)), OnceCell::new());
+        let made = coscatter::Layout::try_ranges(until_raised(&raised, blocks));
+        let made = raised.into_inner().map_or(Ok(made), Err)?;
+        let layout = made.map_err(no_memory)?.map_err(|error| usage(error.to_string()))?;
         Ok(Layout(layout.with_components(components)))
     }
 
@@ -65,13 +85,10 @@ impl Layout {
         components: u32,
         gaps: bool,
     ) -> PyResult<Layout> {
-        let boxes: Vec<_> =
-            boxes.try_iter()?.map(|its| grid::boxes(&its?, &shape)).collect::<PyResult<_>>()?;
-        Layout::finish(
-            coscatter::Layout::from_boxes(shape, boxes, grid::order(order)?, gaps),
-            periodic,
-            components,
-        )
+        let (by_rank, raised) = (boxes.try_iter()?.map(|its| grid::boxes(&its?, &shape)), OnceCell::new());
+        let by_rank = until_raised(&raised, by_rank).map(|boxes| until_raised(&raised, boxes));
+        let made = coscatter::Layout::from_boxes(&shape, by_rank, grid::order(order)?, gaps);
+        Layout::finish(raised.into_inner().map_or(Ok(made), Err)?, periodic, components)
     }
 
     /// A grid that is cut evenly into so many `parts` along each axis, as mpi4py-fft cuts it, or in order "F" a DMDA.

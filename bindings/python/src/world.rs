@@ -269,7 +269,10 @@ impl World {
             let shape: Vec<u64> = shape.extract()?;
             let order = order.map_or(Ok(coscatter::Order::C), |name| grid::order(&name.str()?.to_cow()?))?;
             let (mine, periodic) = (
-                (grid::boxes(r#box, &shape)?, gaps.map_or(Ok(false), |it| it.is_truthy())?),
+                (
+                    grid::boxes(r#box, &shape)?.collect::<PyResult<coscatter::BoxList>>()?,
+                    gaps.map_or(Ok(false), |it| it.is_truthy())?,
+                ),
                 grid::periodic(periodic, shape.len())?,
             );
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))

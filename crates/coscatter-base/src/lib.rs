@@ -7,6 +7,7 @@ mod disk;
 mod fault;
 mod ids;
 mod layout;
+mod lists;
 mod lost_stores;
 pub mod networks;
 mod settings;
@@ -26,7 +27,8 @@ pub use disk::{
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
-pub use layout::{Cuboid, GridError, Layout, LayoutError, Order, Subarray};
+pub use layout::{BoxList, Cuboid, GridError, Layout, LayoutError, Order, Subarray};
+pub use lists::{NoMemory, try_collect, try_push};
 pub use lost_stores::LostStores;
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};

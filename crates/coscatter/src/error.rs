@@ -88,6 +88,12 @@ pub enum Error {
         /// The size of what was refused.
         bytes: u64,
     },
+    /// There is no memory to make a [`Layout`](crate::Layout).
+    #[error("{}", coscatter_base::GridError::NoMemory { bytes: *bytes as usize })]
+    NoMemoryForLayout {
+        /// The size of what was refused.
+        bytes: u64,
+    },
     /// A mistake that concerns this rank alone and makes no round: a read out of range, too many
     /// open rounds, a closed world, a forked child.
     #[error("{0}")]
@@ -127,6 +133,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for a layout that lacks memory.
+    #[doc(hidden)]
+    pub fn of_layout(coscatter_base::NoMemory(bytes): coscatter_base::NoMemory) -> Error {
+        Error::NoMemoryForLayout { bytes: bytes as u64 }
+    }
+
     /// The fault of a `Failed` or `Cancelled`.
     pub fn fault(&self) -> Option<&Fault> {
         match self {

@@ -67,6 +67,8 @@ pub use coscatter_base::{
     BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, LostStores, Op, Order,
     Policy, Rank, Round, Stats, Timeline, Type,
 };
+#[doc(hidden)]
+pub use coscatter_base::{BoxList, NoMemory};
 pub use coscatter_core::halo::FieldMut;
 pub use coscatter_core::node::{Status, Stop};
 pub use coscatter_data::combine::{Element, LocalCopy, Located};

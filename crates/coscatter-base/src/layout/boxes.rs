@@ -1,5 +1,6 @@
 //! The boxes of a grid: their geometry, and why a set of them may be refused.
 
+use crate::{NoMemory, try_push};
 use serde::{Deserialize, Serialize};
 use std::array::from_fn;
 use std::ops::Range;
@@ -37,7 +38,7 @@ pub struct Subarray {
     pub ranges: Vec<Range<u64>>,
 }
 
-/// Boxes that don't tile their grid. Coordinates count from 0.
+/// Why boxes make no grid. Coordinates count from 0.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs)] // The fields are explained by the messages.
@@ -59,6 +60,54 @@ pub enum GridError {
     /// A cell is in no box. Only if all boxes are empty is none the nearest.
     #[error("the boxes leave a gap at {cell:?} (from 0){}", beside(.nearest))]
     Gap { cell: Vec<u64>, nearest: Option<usize> },
+    /// There is no memory for the layout's tables.
+    #[error("the system refused {bytes} more bytes for a layout; use fewer boxes, or raise ulimit -v")]
+    NoMemory { bytes: usize },
+}
+
+impl From<NoMemory> for GridError {
+    fn from(NoMemory(bytes): NoMemory) -> GridError {
+        GridError::NoMemory { bytes }
+    }
+}
+
+impl GridError {
+    /// Sets a lack of memory apart from what is wrong with the boxes.
+    #[doc(hidden)]
+    pub fn split<T>(made: Result<T, GridError>) -> Result<Result<T, GridError>, NoMemory> {
+        match made {
+            Err(GridError::NoMemory { bytes }) => Err(NoMemory(bytes)),
+            other => Ok(other),
+        }
+    }
+}
+
+/// A copy of a caller's boxes, unchecked, unless there was no memory for it.
+#[doc(hidden)]
+#[derive(Debug, Default)]
+pub struct BoxList {
+    ranges: Vec<Range<u64>>,
+    /// By box: where its ranges are.
+    places: Vec<Range<usize>>,
+    lack: Option<NoMemory>,
+}
+
+impl<B: AsRef<[Range<u64>]>> FromIterator<B> for BoxList {
+    fn from_iter<I: IntoIterator<Item = B>>(boxes: I) -> BoxList {
+        let mut list = BoxList::default();
+        let copied = boxes.into_iter().try_for_each(|its| {
+            let start = list.ranges.len();
+            its.as_ref().iter().try_for_each(|range| try_push(&mut list.ranges, range.clone()))?;
+            try_push(&mut list.places, start..list.ranges.len())
+        });
+        if copied.is_ok() { list } else { BoxList { lack: copied.err(), ..BoxList::default() } }
+    }
+}
+
+impl BoxList {
+    pub fn boxes(&self) -> Result<impl ExactSizeIterator<Item = &[Range<u64>]> + Clone, NoMemory> {
+        self.lack.map_or(Ok(self.places.iter().map(|place| &self.ranges[place.clone()])), Err)
+    }
 }
 
 fn beside(nearest: &Option<usize>) -> String {

@@ -4,7 +4,7 @@
 
 use super::boxes::{AXES, Cuboid, GridError, Order, nearest};
 use super::lattice::Lattice;
-use crate::BadInput;
+use crate::{BadInput, try_collect, try_push};
 use coscatter_os::cpu;
 use std::array::from_fn;
 use std::fmt;
@@ -31,18 +31,18 @@ pub(super) struct Grid {
     pub shape: [u64; AXES],
     pub order: Order,
     /// Rank after rank. Each has one at least, which may be empty.
-    pub boxes: Box<[Cuboid]>,
+    pub boxes: Vec<Cuboid>,
     /// By rank: its first box. Then their number.
     firsts: Vec<usize>,
     pub has_gaps: bool,
-    numberings: Box<[Numbering]>,
+    numberings: Vec<Numbering>,
     pub lattice: Lattice,
 }
 
 impl Grid {
     pub fn new(
         given: &[u64],
-        by_rank: &[Vec<Vec<Range<u64>>>],
+        by_rank: impl IntoIterator<Item: IntoIterator<Item: AsRef<[Range<u64>]>>>,
         order: Order,
         allows_gaps: bool,
     ) -> Result<Grid, GridError> {
@@ -65,13 +65,26 @@ impl Grid {
             })
         };
         let (mut boxes, mut firsts) = (Vec::new(), vec![0]);
-        for (rank, all) in by_rank.iter().enumerate() {
-            all.iter().try_for_each(|its| checked((rank, its)).map(|it| boxes.push(it)))?;
-            boxes.extend(all.is_empty().then(|| Cuboid::new(&vec![0..0; dimensions])));
-            firsts.push(boxes.len());
+        for (rank, all) in by_rank.into_iter().enumerate() {
+            for its in all {
+                try_push(&mut boxes, checked((rank, its.as_ref()))?)?;
+            }
+            if boxes.len() == firsts[rank] {
+                try_push(&mut boxes, Cuboid::new(&vec![0..0; dimensions]))?;
+            }
+            try_push(&mut firsts, boxes.len())?;
         }
+        Grid::of_boxes((dimensions, shape), (boxes, firsts), order, allows_gaps)
+    }
+
+    fn of_boxes(
+        (dimensions, shape): (usize, [u64; AXES]),
+        (boxes, firsts): (Vec<Cuboid>, Vec<usize>),
+        order: Order,
+        allows_gaps: bool,
+    ) -> Result<Grid, GridError> {
         let owner = |nth: usize| firsts.partition_point(|&first| first <= nth) - 1;
-        let lattice = Lattice::new(shape, &boxes).map_err(|[one, other]| {
+        let lattice = Lattice::new(shape, &boxes)?.map_err(|[one, other]| {
             let cell = boxes[one].intersection(&boxes[other]).start[..dimensions].into();
             GridError::Overlap { rank: owner(one), other: owner(other), cell }
         })?;
@@ -93,8 +106,12 @@ impl Grid {
             next += its.volume();
             Numbering { origin, strides }
         });
-        let (numberings, has_gaps) = (numberings.collect(), gap.is_some());
-        Ok(Grid { dimensions, shape, order, numberings, boxes: boxes.into(), firsts, has_gaps, lattice })
+        let (numberings, has_gaps) = (try_collect(numberings)?, gap.is_some());
+        Ok(Grid { dimensions, shape, order, numberings, boxes, firsts, has_gaps, lattice })
+    }
+
+    pub fn ranks(&self) -> usize {
+        self.firsts.len() - 1
     }
 
     /// The places of the boxes of `rank`: none, for a rank beyond the grid.

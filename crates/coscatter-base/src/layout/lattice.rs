@@ -6,6 +6,7 @@
 //! Invariant: a patch names every box that has a cell in it.
 
 use super::boxes::{AXES, Cuboid};
+use crate::{NoMemory, try_collect, try_push};
 use std::array::from_fn;
 
 /// An axis's table may always have so many entries, which fit the second-level cache: one for each cell of most grids.
@@ -22,21 +23,22 @@ struct Axis {
     /// How far apart the numbers of two neighbouring patches are.
     stride: usize,
     /// By coordinate, shifted: its share of the patch's number.
-    table: Box<[u32]>,
+    table: Vec<u32>,
 }
 
 impl Axis {
     /// The shift, and the entries of the table at which a new patch begins.
-    fn planes(extent: u64, ends: impl Iterator<Item = u64>) -> (u32, Vec<u64>) {
+    fn planes(extent: u64, ends: impl Iterator<Item = u64>) -> Result<(u32, Vec<u64>), NoMemory> {
         let distinct = |mut all: Vec<u64>| {
             all.sort_unstable();
             all.dedup();
             all
         };
-        let ends = distinct(ends.filter(|end| (1..extent).contains(end)).collect());
+        let ends = distinct(try_collect(ends.filter(|end| (1..extent).contains(end)))?);
         let entries = TABLE_ENTRIES.max(ENTRIES_A_PLANE * ends.len() as u64);
         let shift = extent.div_ceil(entries).next_power_of_two().ilog2();
-        (shift, distinct(ends.iter().flat_map(|end| [end >> shift, end.div_ceil(1 << shift)]).collect()))
+        let rounded = ends.iter().flat_map(|end| [end >> shift, end.div_ceil(1 << shift)]);
+        Ok((shift, distinct(try_collect(rounded)?)))
     }
 
     #[inline(always)]
@@ -54,54 +56,74 @@ fn patches_of(axes: &[Axis; AXES], region: &Cuboid) -> impl Iterator<Item = usiz
     shares(0).flat_map(move |i| shares(1).flat_map(move |j| shares(2).map(move |k| i + j + k)))
 }
 
+/// The boxes in the chain of `links` that begins at `head`. Each link has a box and the place of the next.
+fn chain(links: &[(usize, usize)], head: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(links.get(head), |link| links.get(link.1)).map(|link| link.0)
+}
+
 pub(super) struct Lattice {
     axes: [Axis; AXES],
-    /// By patch: the place of its only box, or the number of boxes plus its place in `shared`.
-    patches: Box<[u32]>,
-    shared: Vec<Vec<u32>>,
+    /// By patch: the place of its only box, or the number of boxes plus the number of its list.
+    patches: Vec<u32>,
+    /// The lists of the patches that have no box or several, one after another.
+    listed: Vec<u32>,
+    /// Where each list begins, and where the last ends.
+    starts: Vec<usize>,
 }
 
 impl Lattice {
     /// The lattice of boxes that lie within `shape`, or the places of two that overlap.
-    pub fn new(shape: [u64; AXES], boxes: &[Cuboid]) -> Result<Lattice, [usize; 2]> {
+    pub fn new(shape: [u64; AXES], boxes: &[Cuboid]) -> Result<Result<Lattice, [usize; 2]>, NoMemory> {
         let filled = || boxes.iter().enumerate().filter(|(_, it)| it.volume() > 0);
-        let mut planes: [_; AXES] = from_fn(|axis| {
+        let planes = |axis: usize| {
             Axis::planes(shape[axis], filled().flat_map(|(_, it)| [it.start[axis], it.end[axis]]))
-        });
+        };
+        let mut planes = [planes(0)?, planes(1)?, planes(2)?];
         let count = |planes: &[(u32, Vec<u64>)]| {
             planes.iter().fold(1_usize, |count, (_, planes)| count.saturating_mul(planes.len() + 1))
         };
         while count(&planes) > SPARE_PATCHES + PATCHES_A_BOX * boxes.len() {
             let most = planes.iter_mut().map(|(_, planes)| planes).max_by_key(|planes| planes.len());
-            most.into_iter().for_each(|most| *most = most.iter().copied().skip(1).step_by(2).collect());
+            let most = most.expect("there are axes");
+            *most = try_collect(most.iter().copied().skip(1).step_by(2))?;
         }
         let strides: [_; AXES] = from_fn(|axis| count(&planes[..axis]));
-        let axes = from_fn(|axis| {
+        let axis = |axis: usize| {
             let (shift, planes) = &planes[axis];
             let share = |entry| (planes.partition_point(|&plane| plane <= entry) * strides[axis]) as u32;
-            let table = (0..shape[axis].div_ceil(1 << shift)).map(share).collect();
-            Axis { shift: *shift, stride: strides[axis], table }
-        });
+            let table = try_collect((0..shape[axis].div_ceil(1 << shift)).map(share));
+            table.map(|table| Axis { shift: *shift, stride: strides[axis], table })
+        };
+        let axes = [axis(0)?, axis(1)?, axis(2)?];
 
-        let mut lists = vec![Vec::<u32>::new(); count(&planes)];
-        for (rank, its) in filled() {
+        // Each patch has a chain of links, from its last box to its first.
+        let mut heads = try_collect(std::iter::repeat_n(usize::MAX, count(&planes)))?;
+        let mut links = Vec::new();
+        for (nth, its) in filled() {
             for patch in patches_of(&axes, its) {
-                let mut others = lists[patch].iter().map(|&other| other as usize);
-                if let Some(other) = others.find(|&other| boxes[other].intersection(its).volume() > 0) {
-                    return Err([other, rank]);
+                let overlaps = |&other: &usize| boxes[other].intersection(its).volume() > 0;
+                if let Some(other) = chain(&links, heads[patch]).filter(overlaps).min() {
+                    return Ok(Err([other, nth]));
                 }
-                lists[patch].push(rank as u32);
+                try_push(&mut links, (nth, heads[patch]))?;
+                heads[patch] = links.len() - 1;
             }
         }
-        let mut shared = Vec::new();
-        let patches = lists.into_iter().map(|list| match list[..] {
-            [only] => only,
-            _ => {
-                shared.push(list);
-                (boxes.len() + shared.len() - 1) as u32
+        let (mut patches, mut listed, mut starts) = (Vec::new(), Vec::new(), vec![0]);
+        for head in heads {
+            if let Some(&(only, usize::MAX)) = links.get(head) {
+                try_push(&mut patches, only as u32)?;
+            } else {
+                try_push(&mut patches, (boxes.len() + starts.len() - 1) as u32)?;
+                chain(&links, head).try_for_each(|nth| try_push(&mut listed, nth as u32))?;
+                try_push(&mut starts, listed.len())?;
             }
-        });
-        Ok(Lattice { axes, patches: patches.collect(), shared })
+        }
+        Ok(Ok(Lattice { axes, patches, listed, starts }))
+    }
+
+    fn list(&self, nth: usize) -> &[u32] {
+        &self.listed[self.starts[nth]..self.starts[nth + 1]]
     }
 
     /// The place of the box that holds `point`, which lies within a grid of `D` dimensions. In a gap it may be any number.
@@ -129,29 +151,28 @@ impl Lattice {
 
     #[cold]
     fn search(&self, list: usize, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
-        let mut listed = self.shared[list].iter().map(|&nth| nth as usize);
+        let mut listed = self.list(list).iter().map(|&nth| nth as usize);
         listed.find(|&nth| boxes[nth].contains(point)).unwrap_or(usize::MAX)
     }
 
     /// The boxes that have a cell of `region`, in order.
-    pub fn meeting(&self, region: &Cuboid, boxes: &[Cuboid]) -> Vec<usize> {
+    pub fn meeting(&self, region: &Cuboid, boxes: &[Cuboid]) -> Result<Vec<usize>, NoMemory> {
         if region.volume() == 0 {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let listed = |patch: usize| match (self.patches[patch] as usize).checked_sub(boxes.len()) {
-            Some(list) => &self.shared[list][..],
+            Some(list) => self.list(list),
             None => &self.patches[patch..=patch],
         };
-        let mut found =
-            Vec::from_iter(patches_of(&self.axes, region).flat_map(listed).map(|&it| it as usize));
+        let mut found = try_collect(patches_of(&self.axes, region).flat_map(listed).map(|&it| it as usize))?;
         found.sort_unstable();
         found.dedup();
         found.retain(|&it| boxes[it].intersection(region).volume() > 0);
-        found
+        Ok(found)
     }
 
     #[cfg(test)]
     pub fn shared_patches(&self) -> usize {
-        self.shared.len()
+        self.starts.len() - 1
     }
 }

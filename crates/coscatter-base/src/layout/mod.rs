@@ -6,10 +6,10 @@ mod lattice;
 #[cfg(test)]
 mod tests;
 
-pub use boxes::{Cuboid, GridError, Order, Subarray};
+pub use boxes::{BoxList, Cuboid, GridError, Order, Subarray};
 
 use super::ids::{Rank, mix};
-use super::{BadInput, Cells};
+use super::{BadInput, Cells, NoMemory, try_collect, try_push};
 use boxes::AXES;
 use coscatter_os::cpu;
 use grid::Grid;
@@ -34,7 +34,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     /// Block `r` is `bounds[r]..bounds[r + 1]`.
-    bounds: Arc<[u64]>,
+    bounds: Arc<Vec<u64>>,
     /// Of the bounds, and of the grid if there is one.
     bounds_digest: u64,
     largest_block: u64,
@@ -63,28 +63,55 @@ impl Layout {
     pub const MAX_RANKS: usize = Rank::MAX_COUNT as usize;
 
     /// Blocks of `ceil(cells / ranks)` cells. The last may be shorter or empty.
+    ///
+    /// # Panics
+    /// If the system refuses 8 bytes for each rank.
     pub fn blocks(cells: u64, ranks: usize) -> Layout {
+        Layout::try_blocks(cells, ranks).expect("a layout needs memory for its bounds")
+    }
+
+    /// Like [`blocks`](Layout::blocks), without the panic.
+    #[doc(hidden)]
+    pub fn try_blocks(cells: u64, ranks: usize) -> Result<Layout, NoMemory> {
         let block = cells.div_ceil(ranks.max(1) as u64);
-        Layout::from_bounds((0..=ranks as u64).map(|r| r.saturating_mul(block).min(cells)).collect())
+        try_collect((0..=ranks as u64).map(|r| r.saturating_mul(block).min(cells))).map(Layout::from_bounds)
     }
 
     /// One explicit range for each rank. They follow each other from cell 0; an empty one may be anywhere.
+    ///
+    /// # Panics
+    /// If the system refuses 8 bytes for each rank.
     pub fn ranges(blocks: impl IntoIterator<Item = Range<u64>>) -> Result<Layout, LayoutError> {
+        Layout::try_ranges(blocks).expect("a layout needs memory for its bounds")
+    }
+
+    /// Like [`ranges`](Layout::ranges), without the panic.
+    #[doc(hidden)]
+    pub fn try_ranges(
+        blocks: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<Result<Layout, LayoutError>, NoMemory> {
         let mut bounds = vec![0];
         for (rank, block) in blocks.into_iter().enumerate() {
             let expected_start = bounds[rank];
             if block.start != block.end && (block.start != expected_start || block.end < block.start) {
-                return Err(LayoutError { rank, block, expected_start });
+                return Ok(Err(LayoutError { rank, block, expected_start }));
             }
-            bounds.push(expected_start + (block.end - block.start));
+            try_push(&mut bounds, expected_start + (block.end - block.start))?;
         }
-        Ok(Layout::from_bounds(bounds.into()))
+        Ok(Ok(Layout::from_bounds(bounds)))
     }
 
-    fn from_bounds(bounds: Arc<[u64]>) -> Layout {
+    fn from_bounds(bounds: Vec<u64>) -> Layout {
         let bounds_digest = digest(1, bounds.iter().copied());
         let largest_block = bounds.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
-        Layout { bounds, bounds_digest, largest_block, components: 1, grid: None, periodic: [false; AXES] }
+        Layout {
+            bounds: bounds.into(),
+            bounds_digest,
+            largest_block,
+            components: 1,
+            grid: None,
+            periodic: [false; AXES],
+        }
     }
 
     /// The same cells, each holding `components` values under its one index.
@@ -163,7 +190,7 @@ impl Layout {
     /// ```
     ///
     /// # Errors
-    /// If boxes overlap, leave a gap or stick out. The error names the ranks.
+    /// If boxes overlap, leave a gap or stick out. The error names the ranks. Or if the system refuses the memory.
     pub fn grid(
         shape: impl AsRef<[u64]>,
         boxes: impl IntoIterator<Item = impl AsRef<[Range<u64>]>>,
@@ -188,15 +215,12 @@ impl Layout {
         order: Order,
         gaps: bool,
     ) -> Result<Layout, GridError> {
-        let by_rank = Vec::from_iter(
-            by_rank.into_iter().map(|all| all.into_iter().map(|it| it.as_ref().into()).collect()),
-        );
-        let grid = Grid::new(shape.as_ref(), &by_rank, order, gaps)?;
-        let ends = (0..by_rank.len()).scan(0, |end, rank| {
+        let grid = Grid::new(shape.as_ref(), by_rank, order, gaps)?;
+        let ends = (0..grid.ranks()).scan(0, |end, rank| {
             *end += grid.boxes[grid.boxes_of(rank)].iter().map(Cuboid::volume).sum::<u64>();
             Some(*end)
         });
-        let linear = Layout::from_bounds(std::iter::once(0).chain(ends).collect());
+        let linear = Layout::from_bounds(try_collect(std::iter::once(0).chain(ends))?);
         let bounds_digest = digest(linear.bounds_digest, grid.words());
         Ok(Layout { bounds_digest, grid: Some(grid.into()), ..linear })
     }
@@ -287,17 +311,17 @@ impl Layout {
 
     /// All boxes of a grid, in the order of their cells, each with its owner.
     #[doc(hidden)]
-    pub fn cuboids(&self) -> Vec<(usize, Cuboid)> {
-        let Some(grid) = &self.grid else { return Vec::new() };
-        (0..self.ranks())
-            .flat_map(|rank| grid.boxes_of(rank).map(move |nth| (rank, grid.boxes[nth])))
-            .collect()
+    pub fn cuboids(&self) -> Result<Vec<(usize, Cuboid)>, NoMemory> {
+        let Some(grid) = &self.grid else { return Ok(Vec::new()) };
+        try_collect(
+            (0..self.ranks()).flat_map(|rank| grid.boxes_of(rank).map(move |nth| (rank, grid.boxes[nth]))),
+        )
     }
 
     /// The places among those of the boxes that have a cell of `region`, which lies within the grid. They are in order.
     #[doc(hidden)]
-    pub fn cuboids_meeting(&self, region: &Cuboid) -> Vec<usize> {
-        self.grid.as_ref().map_or(Vec::new(), |grid| grid.lattice.meeting(region, &grid.boxes))
+    pub fn cuboids_meeting(&self, region: &Cuboid) -> Result<Vec<usize>, NoMemory> {
+        self.grid.as_ref().map_or(Ok(Vec::new()), |grid| grid.lattice.meeting(region, &grid.boxes))
     }
 
     /// Where the block of `rank` lies, as its label records it.

@@ -7,7 +7,7 @@ use super::fields::Shape;
 use super::points::{Point, product, reserve};
 use super::schedule::{Builder, Schedule};
 use crate::node::Refusal;
-use coscatter_base::{Cuboid, Layout, Order, mix};
+use coscatter_base::{Cuboid, GridError, Layout, Order, mix, try_collect, try_push};
 use coscatter_data::combine::NoMemory;
 use std::array::from_fn;
 use std::iter::once;
@@ -52,9 +52,12 @@ impl Halo {
             true => Ok(layout.clone()),
             false => Layout::grid(shape, (0..layout.ranks()).map(|rank| layout.box_of(rank)), Order::C),
         };
-        let layout = layout.map_err(|error| error.to_string())?.with_components(1).periodic(periodic);
+        let layout = GridError::split(layout)?
+            .map_err(|error| error.to_string())?
+            .with_components(1)
+            .periodic(periodic);
         let digest = ghosts.iter().fold(layout.digest(), |digest, layers| mix(digest ^ layers));
-        let (boxes, ghosts) = (layout.cuboids(), from_fn(|axis| ghosts.get(axis).copied().unwrap_or(0)));
+        let (boxes, ghosts) = (layout.cuboids()?, from_fn(|axis| ghosts.get(axis).copied().unwrap_or(0)));
         let mut arrays = Vec::new();
         for (owner, its) in &boxes {
             let grown = |axis| its.extent(axis).saturating_add(2 * ghosts[axis]) as usize;
@@ -65,7 +68,9 @@ impl Halo {
                 )
                 .into());
             }
-            arrays.extend((*owner == rank).then_some((extents, its.volume() == 0)));
+            if *owner == rank {
+                try_push(&mut arrays, (try_collect(extents)?, its.volume() == 0))?;
+            }
         }
         let shape = Shape { arrays, order: layout.order(), components };
         let [combine, fill] = Padding { layout, boxes, ghosts }.schedules(rank)?;
@@ -77,18 +82,22 @@ impl Padding {
     /// Those of a combine and of a fill.
     fn schedules(&self, rank: usize) -> Result<[Schedule; 2], NoMemory> {
         let mut schedules: [Builder; 2] = Default::default();
-        schedules.iter_mut().for_each(|it| it.slots = vec![0; self.layout.ranks()]);
+        for schedule in &mut schedules {
+            schedule.slots = try_collect(std::iter::repeat_n(0, self.layout.ranks()))?;
+        }
         let first_box = self.boxes.partition_point(|it| it.0 < rank);
-        for Overlap { ghost, owned, extents } in (0..self.boxes.len()).flat_map(|nth| self.overlaps(nth)) {
-            let cells: u64 = extents.iter().product();
-            for (schedule, (from, to)) in schedules.iter_mut().zip([(ghost, owned), (owned, ghost)]) {
-                let receiver = self.boxes[to.0].0;
-                let slots = schedule.slots[receiver]..schedule.slots[receiver] + cells;
-                schedule.slots[receiver] = slots.end;
-                if self.boxes[from.0].0 == rank {
-                    schedule.targets.push((receiver, slots));
-                    reserve(&mut schedule.sends, cells as usize)?;
-                    schedule.sends.extend(self.points(from.0 - first_box, from.1, extents));
+        for nth in 0..self.boxes.len() {
+            for Overlap { ghost, owned, extents } in self.overlaps(nth)? {
+                let cells: u64 = extents.iter().product();
+                for (schedule, (from, to)) in schedules.iter_mut().zip([(ghost, owned), (owned, ghost)]) {
+                    let receiver = self.boxes[to.0].0;
+                    let slots = schedule.slots[receiver]..schedule.slots[receiver] + cells;
+                    schedule.slots[receiver] = slots.end;
+                    if self.boxes[from.0].0 == rank {
+                        try_push(&mut schedule.targets, (receiver, slots))?;
+                        reserve(&mut schedule.sends, cells as usize)?;
+                        schedule.sends.extend(self.points(from.0 - first_box, from.1, extents));
+                    }
                 }
             }
         }
@@ -111,27 +120,30 @@ impl Padding {
     }
 
     /// Where the ghosts of the `nth` box lie in boxes, its own too.
-    fn overlaps(&self, nth: usize) -> Vec<Overlap> {
+    fn overlaps(&self, nth: usize) -> Result<Vec<Overlap>, NoMemory> {
         let (its, mut overlaps) = (&self.boxes[nth].1, Vec::new());
         if its.volume() == 0 {
-            return overlaps;
+            return Ok(overlaps);
         }
         let by_axis: [_; 3] = from_fn(|axis| self.pieces(its, axis));
         for chosen in product(by_axis.each_ref().map(Vec::len)) {
             let pieces: [_; 3] = from_fn(|axis| by_axis[axis][chosen[axis]]);
             let region = Cuboid { start: pieces.map(|it| it[1]), end: pieces.map(|it| it[2]) };
-            for other in self.layout.cuboids_meeting(&region) {
+            for other in self.layout.cuboids_meeting(&region)? {
                 let theirs = &self.boxes[other].1;
                 let common = theirs.intersection(&region);
                 let ghost = (nth, from_fn(|axis| common.start[axis] - region.start[axis] + pieces[axis][0]));
                 let owned =
                     (other, from_fn(|axis| common.start[axis] - theirs.start[axis] + self.ghosts[axis]));
                 if ghost != owned {
-                    overlaps.push(Overlap { ghost, owned, extents: from_fn(|axis| common.extent(axis)) });
+                    try_push(
+                        &mut overlaps,
+                        Overlap { ghost, owned, extents: from_fn(|axis| common.extent(axis)) },
+                    )?;
                 }
             }
         }
-        overlaps
+        Ok(overlaps)
     }
 
     /// Cuts an axis of a grown box where it wraps. Gives where each piece begins in the array, and begins and ends in the grid.

@@ -85,7 +85,7 @@ impl Halo {
             *end += slots * width;
             Some(*end - slots * width..*end)
         });
-        let layout = Layout::ranges(blocks).expect("the blocks follow each other");
+        let layout = Layout::try_ranges(blocks)?.expect("the blocks follow each other");
         reserve(&mut cells, schedule.sends.len() * fields.width())?;
         for (rank, slots) in &schedule.targets {
             let start = layout.block(*rank).start;

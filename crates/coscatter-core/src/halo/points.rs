@@ -1,14 +1,11 @@
 //! Lists of cells of the caller's arrays. Those of a grid are run-length encoded, since a face has few lines for its cells.
 
+pub(super) use coscatter_base::try_push as push;
 use coscatter_data::combine::NoMemory;
 use std::ops::Range;
 
 pub(super) fn reserve<T>(vector: &mut Vec<T>, more: usize) -> Result<(), NoMemory> {
     vector.try_reserve(more).map_err(|_| NoMemory(more.saturating_mul(size_of::<T>())))
-}
-
-pub(super) fn push<T>(vector: &mut Vec<T>, item: T) -> Result<(), NoMemory> {
-    reserve(vector, 1).map(|()| vector.push(item))
 }
 
 /// A cell in one of a field's arrays.

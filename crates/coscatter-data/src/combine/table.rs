@@ -12,9 +12,7 @@ use std::hint::select_unpredictable;
 /// How far ahead a dense tile is fetched before it is written.
 const OUTPUT_AHEAD_BYTES: usize = 4096;
 
-/// There was no memory for so many more bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NoMemory(pub usize);
+pub use coscatter_base::NoMemory;
 
 /// What each operation provides. [`Accumulator`](super::Accumulator) documents the methods.
 pub(super) trait Table {

@@ -50,7 +50,7 @@ impl World {
         let cells = |count: usize| {
             let mut cells = steps.array::<u64>(count)?;
             cells.iter_mut().zip(0..).for_each(|(cell, number)| *cell = number);
-            Result::Ok((Layout::blocks(count as u64, ranks), cells))
+            Result::Ok((steps.need(Layout::try_blocks(count as u64, ranks))?, cells))
         };
         if (1..=MOST_COMPONENTS.min(MOST_WRITES / ranks)).contains(&values.len()) {
             let ((layout, cells), mut copies) = (cells(ranks)?, steps.array(values.len() * ranks)?);

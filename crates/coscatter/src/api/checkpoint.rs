@@ -138,7 +138,7 @@ impl World {
     /// Once [`outcome`](World::outcome) has given that round, a call is a new question.
     pub fn wants_checkpoint(&self) -> Result<bool> {
         let (steps, requests) = (self.steps(Collective::WantsCheckpoint, &[], None)?, &self.engine.requests);
-        let flags = Layout::blocks(self.size() as u64, self.size());
+        let flags = steps.need(Layout::try_blocks(self.size() as u64, self.size()))?;
         let result = if let Some((_, answer)) = steps.resume(|it| matches!(it, Progress::WantsCheckpoint))? {
             Scattered::new(requests, self.rank, &flags, answer)
         } else {

@@ -5,7 +5,7 @@ use crate::api::scattered::Scattered;
 use crate::api::steps::{Progress, Steps};
 use crate::api::world::World;
 use crate::error::{Error, Result};
-use coscatter_base::{Cells, Collective, GridError, Layout, Order};
+use coscatter_base::{BoxList, Cells, Collective, GridError, Layout, NoMemory, Order, mix, try_collect};
 use coscatter_data::combine::Element;
 use std::ops::Range;
 
@@ -27,7 +27,7 @@ impl World {
     /// # Errors
     /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
     /// differ in the other arguments. It is a second round that then fails. After [`Error::InDoubt`], call it again at once:
-    /// it then waits for the same round, and goes on from there.
+    /// it then waits for the same round, and goes on from there. Do the same after [`Error::NoMemoryForLayout`], once there is room.
     ///
     /// ```
     /// # use coscatter::{Config, Order, World};
@@ -59,7 +59,7 @@ impl World {
         periodic: impl AsRef<[bool]>,
         gaps: bool,
     ) -> Result<Layout> {
-        let mine = Vec::from_iter(my_boxes.into_iter().map(|its| its.as_ref().into()));
+        let mine = BoxList::from_iter(my_boxes);
         self.grid_with_components((shape.as_ref(), &mine, gaps), order, periodic.as_ref(), 1)
     }
 
@@ -67,80 +67,98 @@ impl World {
     #[doc(hidden)] // For the bindings, which take them in the same call.
     pub fn grid_with_components(
         &self,
-        (shape, mine, gaps): (&[u64], &[Vec<Range<u64>>], bool),
+        (shape, mine, gaps): (&[u64], &BoxList, bool),
         order: Order,
         periodic: &[bool],
         components: u32,
     ) -> Result<Layout> {
         let steps = self.steps(Collective::Grid, &[], None)?;
         let empty = vec![0..0; shape.len()];
-        let shown = mine.iter().find(|its| its.len() != shape.len()).or(mine.first()).unwrap_or(&empty);
+        let mine = steps.need(mine.boxes())?;
+        let shown =
+            mine.clone().find(|its| its.len() != shape.len()).or(mine.clone().next()).unwrap_or(&empty);
         if !(1..=3).contains(&shape.len()) || shown.len() != shape.len() || periodic.len() != shape.len() {
             return Err(steps.refuse(&format!(
                 "the shape {shape:?}, the box {shown:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
             )));
         }
-        let (mut claim, further) = (Claim::default(), mine.get(1..).unwrap_or_default());
+        let (mut claim, further) = (Claim::default(), mine.skip(1));
         (claim[0], claim[4][0]) =
             ([shape.len() as u64, order as u64, components.into(), gaps.into()], further.len() as u64);
         for (axis, range) in shown.iter().enumerate() {
             claim[1 + axis] = [shape[axis], periodic[axis].into(), range.start, range.end];
         }
         let (claim, ranks) = (claim.as_flattened(), self.size());
-        let table = Layout::blocks(ranks as u64, ranks).with_components(claim.len() as u32);
-        let ends = |its: &Vec<Range<u64>>| {
-            [0, 1, 2].map(|axis| its.get(axis).map_or([0; 2], |it| [it.start, it.end]))
+        let table = || {
+            steps
+                .need(Layout::try_blocks(ranks as u64, ranks))
+                .map(|it| it.with_components(claim.len() as u32))
         };
-        let arguments = Vec::from_iter(claim.iter().copied().chain(further.iter().flat_map(ends).flatten()));
+        let ends =
+            |its: &[Range<u64>]| [0, 1, 2].map(|axis| its.get(axis).map_or([0; 2], |it| [it.start, it.end]));
+        let further = further.flat_map(ends).flatten();
+        let arguments = digest(claim.iter().copied().chain(further.clone()));
         let is_same =
             |it: &Progress| matches!(it, Progress::Grid { arguments: earlier, .. } if *earlier == arguments);
         let mut outputs = match steps.resume(is_same)? {
             Some((Progress::Grid { outputs, .. }, _)) => outputs,
             _ => Vec::new(),
         };
-        self.gather_all((&steps, &arguments), &table, claim, (0, &mut outputs))?;
-        let claims: Vec<Claim> = bytemuck::pod_collect_to_vec(&outputs[0]);
-        let blocks =
-            claims.iter().scan(0, |end, claim| Some(std::mem::replace(end, *end + claim[4][0])..*end));
-        let list = Layout::ranges(blocks).expect("the blocks follow each other").with_components(6);
-        if list.cells() > 0 {
-            self.gather_all((&steps, &arguments), &list, &arguments[claim.len()..], (1, &mut outputs))?;
+        if outputs.is_empty() {
+            self.gather_all((&steps, arguments), &table()?, claim, &mut outputs)?;
         }
+        let claims: &[Claim] = bytemuck::cast_slice(&outputs[0]);
+        if outputs.len() == 1 && claims.iter().any(|claim| claim[4][0] > 0) {
+            let blocks =
+                claims.iter().scan(0, |end, claim| Some(std::mem::replace(end, *end + claim[4][0])..*end));
+            let list = steps
+                .need(Layout::try_ranges(blocks))?
+                .expect("the blocks follow each other")
+                .with_components(6);
+            self.gather_all((&steps, arguments), &list, &steps.need(try_collect(further))?, &mut outputs)?;
+        }
+        let further = outputs.get(1).map_or(&[][..], |it| bytemuck::cast_slice(it));
+        let verdict = match judge(bytemuck::cast_slice(&outputs[0]), further) {
+            Ok(verdict) => verdict,
+            Err(lack) => {
+                steps.postpone(Progress::Grid { arguments, outputs })?;
+                return Err(Error::of_layout(lack));
+            }
+        };
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
-        judge(&claims, outputs.get(1).map_or(&[], |it| bytemuck::cast_slice(it))).map_err(|(culprit, why)| {
+        verdict.map_err(|(culprit, why)| {
             let attend =
-                || self.gather_into(&table, claim, &[0_u64; 0], &mut [], steps.options(Options::new()));
+                || self.gather_into(&table()?, claim, &[0_u64; 0], &mut [], steps.options(Options::new()));
             let failure = (culprit != self.rank()).then(|| attend().err());
             failure.map_or_else(|| steps.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
         })
     }
 
-    /// Gathers a whole array as the `nth` of the `outputs`, unless that is there already.
+    /// Gathers a whole array as the next of the `outputs`.
     fn gather_all(
         &self,
-        (steps, arguments): (&Steps, &[u64]),
+        (steps, arguments): (&Steps, u64),
         layout: &Layout,
         block: &[u64],
-        (nth, outputs): (usize, &mut Vec<Vec<u64>>),
+        outputs: &mut Vec<Vec<u64>>,
     ) -> Result<()> {
-        if nth < outputs.len() {
-            return Ok(());
-        }
-        let cells = Vec::from_iter(0..layout.cells());
+        let nth = outputs.len();
+        let cells = steps.need(try_collect(0..layout.cells()))?;
         outputs.push(steps.array(cells.len() * layout.components() as usize)?);
         let gathered =
             self.gather_into(layout, block, &cells, &mut outputs[nth], steps.options(Options::new()));
         gathered.map(drop).map_err(|error| {
-            steps.suspend(
-                error,
-                Progress::Grid { arguments: arguments.into(), outputs: std::mem::take(outputs) },
-            )
+            steps.suspend(error, Progress::Grid { arguments, outputs: std::mem::take(outputs) })
         })
     }
 }
 
+fn digest(words: impl IntoIterator<Item = u64>) -> u64 {
+    words.into_iter().fold(1, |digest, word| mix(digest.wrapping_add(1) ^ word))
+}
+
 /// The grid of all ranks' claims and `further` boxes, or the rank to blame, and why.
-fn judge(claims: &[Claim], further: &[[[u64; 2]; 3]]) -> Result<Layout, (usize, String)> {
+fn judge(claims: &[Claim], further: &[[[u64; 2]; 3]]) -> Result<Result<Layout, (usize, String)>, NoMemory> {
     fn axes(claim: &Claim) -> impl Iterator<Item = &Axis> {
         claim[1..].iter().take(claim[0][0] as usize)
     }
@@ -152,26 +170,26 @@ fn judge(claims: &[Claim], further: &[[[u64; 2]; 3]]) -> Result<Layout, (usize, 
     };
     let agreed = grid_of(&claims[0]);
     if let Some((rank, its)) = claims.iter().map(grid_of).enumerate().find(|(_, its)| *its != agreed) {
-        return Err((
+        return Ok(Err((
             rank,
             format!(
                 "its grid's shape, order, periods, components and gaps are {its:?}, but rank 0's are {agreed:?}"
             ),
-        ));
+        )));
     }
-    let ((shape, order, periodic, components, gaps), mut further) = (agreed, further.iter());
+    let ((shape, order, periodic, components, gaps), mut further) = (agreed, further);
+    let ranges = |ends: &[[u64; 2]; 3]| ends[..shape.len()].iter().map(|it| it[0]..it[1]).collect();
     let boxes_of = |claim: &Claim| {
-        let ranges = |ends: &[[u64; 2]; 3]| ends[..shape.len()].iter().map(|it| it[0]..it[1]).collect();
         let first = Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3]));
-        Vec::from_iter([first].into_iter().chain(further.by_ref().take(claim[4][0] as usize).map(ranges)))
+        [first].into_iter().chain(further.split_off(..claim[4][0] as usize).into_iter().flatten().map(ranges))
     };
-    let grid = Layout::from_boxes(&shape, claims.iter().map(boxes_of), order, gaps);
-    grid.map(|grid| grid.periodic(periodic).with_components(components)).map_err(|error| match error {
+    let grid = GridError::split(Layout::from_boxes(&shape, claims.iter().map(boxes_of), order, gaps))?;
+    Ok(grid.map(|grid| grid.periodic(periodic).with_components(components)).map_err(|error| match error {
         GridError::Outside { rank, .. }
         | GridError::Overlap { other: rank, .. }
         | GridError::Gap { nearest: Some(rank), .. } => (rank, error.to_string()),
         _ => (0, error.to_string()),
-    })
+    }))
 }
 
 /// Grids. Indices count from the [first index](Scattered::first_index) along every axis.
@@ -253,7 +271,7 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
     let layout = make();
     let doubt = world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
-    let progress = Progress::Grid { arguments: claim.concat(), outputs: vec![claim.concat()] };
+    let progress = Progress::Grid { arguments: digest(claim.concat()), outputs: vec![claim.concat()] };
     world.steps(Collective::Grid, &[], None).unwrap().suspend(doubt, progress);
     for rounds in [1, 2] {
         assert_eq!(

@@ -53,15 +53,18 @@ impl World {
         }
         labels.rotate_right(first as usize);
         if let Some(owner) = labels.iter().position(Option::is_none).map(|at| Rank(at as u32)) {
-            let layout = around_lost(&labels).ok_or(Error::Lost { round: record.round, owner })?;
+            let layout = around_lost(&labels)
+                .transpose()
+                .map_err(Error::of_layout)?
+                .ok_or(Error::Lost { round: record.round, owner })?;
             return Ok(Some(StoredLayout {
                 layout: layout.with_components(record.spec.components),
                 lost: Some(owner),
             }));
         }
         let labels = Vec::from_iter(labels.into_iter().flatten());
-        let layout =
-            layout_in(&labels, record.spec.components).and_then(|boxes| confirmed(&boxes, &record.spec));
+        let boxes = layout_in(&labels, record.spec.components)?;
+        let layout = boxes.map_or(Ok(None), |boxes| confirmed(&boxes, &record.spec))?;
         Ok(layout
             .map(|(layout, _)| layout)
             .inspect(|layout| self.note_stored_layout(record, layout))
@@ -160,11 +163,11 @@ impl World {
 }
 
 /// The boxes of the blocks that still have their `labels`. Those from before format 6 do not say where they lie.
-fn around_lost(labels: &[Option<Label>]) -> Option<Layout> {
+fn around_lost(labels: &[Option<Label>]) -> Option<Result<Layout, crate::NoMemory>> {
     let Subarray { shape, order, .. } = labels.iter().flatten().next()?.subarray.as_ref()?;
     let subarrays = labels.iter().map(|label| label.as_ref()?.subarray.as_ref());
     let boxes = subarrays.map(|it| it.into_iter().flat_map(|it| it.ranges.chunks(shape.len().max(1))));
-    Layout::from_boxes(shape, boxes, *order, true).ok()
+    crate::GridError::split(Layout::from_boxes(shape, boxes, *order, true)).map(Result::ok).transpose()
 }
 
 /// Has `read` take a block's records, from the one after its label. It starts again if a `batch` has another stamp

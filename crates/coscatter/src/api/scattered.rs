@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::os::floats::with_default_floats;
 use crate::os::spare;
 use crate::progress::requests::RequestQueue;
-use coscatter_base::{Layout, Op, Rank, Record, Round, Stats, Type};
+use coscatter_base::{GridError, Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::Answer;
 use coscatter_data::combine::{Block, BlockError, Element, LocalCopy};
 use std::fmt;
@@ -102,14 +102,15 @@ impl<T: Element> Scattered<T> {
     }
 
     /// The same result, whose block was made from those of the layout `stored`.
-    pub(crate) fn stored_as(self, StoredLayout { layout: stored, lost }: StoredLayout) -> Self {
+    pub(crate) fn stored_as(self, StoredLayout { layout: stored, lost }: StoredLayout) -> Result<Self> {
         // Indices wrap around as the caller's layout says, which they do only in a grid.
         let boxes = (0..stored.ranks()).map(|rank| stored.box_of(rank));
         let as_grid = (self.layout.is_grid() && !stored.is_grid())
             .then(|| Layout::grid(stored.shape(), boxes, stored.order()));
+        let as_grid = as_grid.map(GridError::split).transpose().map_err(Error::of_layout)?;
         let as_grid = as_grid.and_then(Result::ok).map(|grid| grid.with_components(stored.components()));
         let layout = as_grid.unwrap_or(stored).periodic(self.layout.periods());
-        Scattered { stored_layout: Some(StoredLayout { layout, lost }.into()), ..self }
+        Ok(Scattered { stored_layout: Some(StoredLayout { layout, lost }.into()), ..self })
     }
 
     /// The same result, which counts from `first_index` if its round has recorded none.

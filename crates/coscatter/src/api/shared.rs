@@ -38,10 +38,11 @@ impl World {
         let steps = self.steps(Collective::Shared, &[], None)?;
         let refuse = |NoMemory(bytes)| steps.lack(bytes);
         let (mut rendezvous, claims) = Rendezvous::begin(ids, self.size()).map_err(refuse)?;
+        let (mailboxes, _) = self.mailboxes(&steps)?;
         let is_same =
             |it: &Progress| matches!(it, Progress::Shared(earlier) if earlier.has_ids_of(&rendezvous));
         let (rendezvous, last) = if let Some((Progress::Shared(earlier), answer)) = steps.resume(is_same)? {
-            (earlier, Scattered::new(&self.engine.requests, self.rank, &self.mailboxes().0, answer))
+            (earlier, Scattered::new(&self.engine.requests, self.rank, &mailboxes, answer))
         } else {
             let exchange = |tag, lists| {
                 let result = self.all_to_all(&steps, tag, lists).map_err(|error| steps.cut_short(error))?;
@@ -58,15 +59,18 @@ impl World {
     }
 
     /// A sparse array in which each rank has a range for each other, and the length of such a range.
-    fn mailboxes(&self) -> (Layout, u64) {
-        let pairs = (self.size() as u64).pow(2);
-        let room = (u64::MAX / 8 / pairs).min(1 << 32);
-        (Layout::blocks(pairs * room, self.size()), room)
+    fn mailboxes(&self, steps: &Steps) -> Result<(Layout, u64)> {
+        let cells = (self.size() as u64).pow(2) * self.mailbox_cells();
+        Ok((steps.need(Layout::try_blocks(cells, self.size()))?, self.mailbox_cells()))
+    }
+
+    fn mailbox_cells(&self) -> u64 {
+        (u64::MAX / 8 / (self.size() as u64).pow(2)).min(1 << 32)
     }
 
     /// `MPI_Alltoallv`, as a scatter into the mailboxes.
     fn all_to_all(&self, steps: &Steps, tag: u64, lists: Lists) -> Result<Scattered<u64>> {
-        let (layout, room) = self.mailboxes();
+        let (layout, room) = self.mailboxes(steps)?;
         if lists.iter().any(|list| list.len() as u64 > room) {
             return Err(steps.refuse("it shares too many nodes with one rank"));
         }
@@ -80,7 +84,7 @@ impl World {
 
     /// What each rank has put into this one's mailboxes.
     fn lists_in(&self, result: &Scattered<u64>) -> Result<Lists, NoMemory> {
-        let (mut received, room) = (vec![Vec::new(); self.size()], self.mailboxes().1);
+        let (mut received, room) = (vec![Vec::new(); self.size()], self.mailbox_cells());
         for (cell, word) in result.touched() {
             let list: &mut Vec<u64> = &mut received[(cell / room) as usize % self.size()];
             list.try_reserve(1).map_err(|_| NoMemory(2 * size_of_val(&list[..])))?;

@@ -5,8 +5,9 @@
 
 use crate::api::options::Options;
 use crate::error::{Error, Result};
+use crate::os::spare;
 use crate::progress::requests::{InCallback, Place, RequestQueue};
-use coscatter_base::{Collective, Purpose, Round};
+use coscatter_base::{Collective, NoMemory, Purpose, Round};
 use coscatter_core::halo::Rendezvous;
 use coscatter_core::node::{Answer, Call, Request};
 use coscatter_data::combine::Element;
@@ -17,9 +18,9 @@ use std::time::{Duration, Instant};
 ///
 /// An allreduce has none, since the next may well have equal arguments and another result.
 pub(crate) enum Progress {
-    /// This rank's claim and further boxes, and the outputs of the gathers so far. The last is whole if it has committed.
+    /// A digest of this rank's claim and further boxes, and the outputs of the gathers so far. The last is whole if it has committed.
     Grid {
-        arguments: Vec<u64>,
+        arguments: u64,
         outputs: Vec<Vec<u64>>,
     },
     Shared(Rendezvous),
@@ -79,6 +80,14 @@ impl<'a> Steps<'a> {
         self.requests.fail(Call::NoMemory(bytes), self.time_left())
     }
 
+    /// What has been `made`. Without the memory for it, the next round is refused.
+    ///
+    /// A call that is made again refuses none, since the other ranks may have ended theirs.
+    pub fn need<T>(&self, made: Result<T, NoMemory>) -> Result<T> {
+        spare::make_room();
+        made.map_err(|lack| if self.is_suspended() { Error::of_layout(lack) } else { self.lack(lack.0) })
+    }
+
     /// So many zeros. Without the memory for them, the next round is refused.
     pub fn array<T: Element>(&self, values: usize) -> Result<Vec<T>> {
         self.requests.output_within(values, self.time_left())
@@ -106,6 +115,18 @@ impl<'a> Steps<'a> {
             *self.suspended() = Some((round, progress));
         }
         error
+    }
+
+    /// Keeps the `progress` of a call whose rounds have all committed, but which cannot give its result for now.
+    pub fn postpone(&self, progress: Progress) -> Result<()> {
+        let round = self.requests.commit_state()?.last_commit();
+        self.suspend(self.requests.hand_over(Answer::InDoubt(round, Vec::new())), progress);
+        Ok(())
+    }
+
+    /// Whether this rank's last collective call has kept its progress.
+    fn is_suspended(&self) -> bool {
+        self.suspended().as_ref().is_some_and(|it| self.requests.is_last_in_doubt(it.0))
     }
 
     /// If this rank's last collective call `is_same` as this one and was left in doubt, waits for that round. Gives it if it committed.

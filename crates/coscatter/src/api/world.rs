@@ -518,7 +518,7 @@ impl World {
                     Some(stored) => {
                         let block = Some(self.redistributed(&record, &stored, layout)?.into());
                         let answer = Answer::Committed { record, block, stats: Box::default() };
-                        Ok(Scattered::new(requests, self.rank, layout, answer)?.stored_as(stored))
+                        Scattered::new(requests, self.rank, layout, answer)?.stored_as(stored)
                     }
                 }
             }

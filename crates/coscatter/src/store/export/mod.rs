@@ -9,7 +9,7 @@ mod sources;
 use super::block;
 use crate::error::{Error, Result};
 use coscatter_base::codec::decode;
-use coscatter_base::{Layout, Order, Rank, Record, Round, Spec, name_ranks};
+use coscatter_base::{GridError, Layout, Order, Rank, Record, Round, Spec, name_ranks};
 use coscatter_core::Label;
 use coscatter_data::combine::{Block, Piece, Recycler, Run};
 use npy::Npy;
@@ -54,8 +54,10 @@ impl Export {
             return Err(lacking(&record, &missing, "give the other machines' stores too"));
         }
         let labels = Vec::from_iter(labels.into_iter().flatten());
-        let boxes = layout.cloned().or_else(|| layout_in(&labels, record.spec.components));
-        let Some((layout, is_complex)) = boxes.and_then(|boxes| confirmed(&boxes, &record.spec)) else {
+        let boxes =
+            layout.map_or_else(|| layout_in(&labels, record.spec.components), |it| Ok(Some(it.clone())))?;
+        let Some((layout, is_complex)) = boxes.map_or(Ok(None), |boxes| confirmed(&boxes, &record.spec))?
+        else {
             let problem = match layout {
                 Some(_) => "had another layout than the one given",
                 None => {
@@ -153,33 +155,35 @@ fn lacking(record: &Record, owners: &[Rank], more: &str) -> Error {
 }
 
 /// Labels before format 6 have only their blocks' lengths, which are all of a linear layout.
-pub(crate) fn layout_in(labels: &[Label], components: u32) -> Option<Layout> {
-    if let Some(subarrays) = labels.iter().map(|it| it.subarray.as_ref()).collect::<Option<Vec<_>>>() {
-        let first = subarrays.first()?;
+pub(crate) fn layout_in(labels: &[Label], components: u32) -> Result<Option<Layout>> {
+    if let Some(subarrays) = labels.iter().map(|it| it.subarray.as_ref()).collect::<Option<Vec<_>>>()
+        && let Some(first) = subarrays.first()
+    {
         let boxes = subarrays.iter().map(|it| it.ranges.chunks(first.shape.len().max(1)));
         // A linear layout may have more cells than any grid.
-        if let Ok(grid) = Layout::from_boxes(&first.shape, boxes, first.order, true) {
-            return Some(grid);
+        let made = Layout::from_boxes(&first.shape, boxes, first.order, true);
+        if let Ok(grid) = GridError::split(made).map_err(Error::of_layout)? {
+            return Ok(Some(grid));
         }
     }
     let cells = labels.iter().map(|it| it.values / u64::from(components.max(1)));
-    Layout::ranges(
-        cells.scan(0u64, |end, cells| Some(std::mem::replace(end, end.saturating_add(cells))..*end)),
-    )
-    .ok()
+    let blocks = cells.scan(0u64, |end, cells| Some(std::mem::replace(end, end.saturating_add(cells))..*end));
+    Layout::try_ranges(blocks).map(Result::ok).map_err(Error::of_layout)
 }
 
 /// The layout with these `boxes` that has the digest in `spec`, and whether that marks its values as complex.
-pub(crate) fn confirmed(boxes: &Layout, spec: &Spec) -> Option<(Layout, bool)> {
+pub(crate) fn confirmed(boxes: &Layout, spec: &Spec) -> Result<Option<(Layout, bool)>> {
     let boxes_of = || (0..boxes.ranks()).map(|rank| boxes.boxes_of(rank));
-    let linear = Layout::ranges(boxes_of().flatten().flatten()).ok().filter(|_| boxes.dimensions() == 1);
-    let grids = [Order::C, Order::Fortran]
-        .into_iter()
-        .flat_map(|order| Layout::from_boxes(boxes.shape(), boxes_of(), order, true));
+    let linear = Layout::try_ranges(boxes_of().flatten().flatten()).map_err(Error::of_layout)?;
+    let linear = linear.ok().filter(|_| boxes.dimensions() == 1);
+    let grid = |order| {
+        GridError::split(Layout::from_boxes(boxes.shape(), boxes_of(), order, true)).map_err(Error::of_layout)
+    };
+    let grids = [grid(Order::C)?, grid(Order::Fortran)?].into_iter().flatten();
     let periodic = grids
         .flat_map(|grid| (0..8).map(move |bits| grid.clone().periodic([1, 2, 4].map(|it| bits & it != 0))));
-    linear.into_iter().chain(periodic).map(|it| it.with_components(spec.components)).find_map(|layout| {
+    Ok(linear.into_iter().chain(periodic).map(|it| it.with_components(spec.components)).find_map(|layout| {
         let is_real = [layout.digest(), Spec::unmarked_digest(layout.digest())].contains(&spec.layout);
         (is_real || spec.layout == Spec::complex_digest(layout.digest())).then_some((layout, !is_real))
-    })
+    }))
 }
