@@ -1,14 +1,21 @@
-# Open: a rank that passes `[], []` fails a scatter that is not of float64
+# A rank that passed `[], []` failed a scatter that was not of float64
 
 **Found by** a test of the Python interface.
 
-**How it showed.** The round fails as a *mismatch* on all ranks.
+**How it showed.** The round failed as a *mismatch* on all ranks. So did an empty block of a gather, an empty list of a checkpoint's items, and an empty field of a halo.
 
 **Cause.** A round's type is that of each rank's values, and NumPy makes an empty list float64.
 
-**Fix.** Only in part. An empty list takes the type of `out`, or int64 for a bitwise operation, and the *mismatch* now names the likely cause.
-`an_empty_list_takes_the_type_that_its_call_shows_or_is_named_as_the_cause` in `bindings/tests/programs/outcomes.py` tests that.
+**Fix.** Such a rank's call is *deferred*: it waits until it knows another rank's, and takes the type from that (`node/round/deferring.rs`). It must wait, since it merges and owns values though it gives none.
+It hears from a child's report, or asks its parent once all its children have asked. Everything else of the call is still compared.
 
-A silent retry with the others' type was weighed. A rank that used `begin`, or another language, would not join in, and would fall out of step. A rank merges and owns values even if it gives none, so it would have to learn the type from the survey before its part of the round could start.
+A first fix took the type only from `out` or the operation, and named the likely cause. A silent retry was weighed then: a rank that used `begin`, or another language, would have fallen out of step.
+To ask all neighbours in the tree was weighed now. A child may still be in the round before, and would drop the question.
 
-**Test.** `test_known_issue_a_rank_may_pass_empty_lists_to_a_scatter_of_integers`, which is expected to fail.
+**Cost.** Such a rank begins up to two trips along the tree later, also where the others have float64. Other rounds send nothing more. Not measured.
+
+**Tests.** `test_an_empty_list_takes_the_type_of_whichever_rank_has_values`, which fails without the fix. `cargo xtask sim --deferred` lets most ranks wait so, under faults.
+
+## What stays
+
+A gather's round does not show whether pairs of numbers are complex or located, so an empty list follows only plain blocks. `out` says which. `test_known_issue_an_empty_list_may_be_the_block_of_a_complex_gather` shows it.

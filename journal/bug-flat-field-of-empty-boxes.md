@@ -6,10 +6,10 @@
 
 **Cause.** Such a rank cannot tell whole fields from the arrays of its boxes by their lengths, and always took them for the latter.
 
-**Fix.** They are whole fields if their number is no multiple of the boxes'. In Python they always are, unless they come in a list.
+**Fix.** A rank whose arrays have no items [takes the number and the type of the fields from the others](bug-empty-lists.md).
 
-**Cost.** None.
+A first fix guessed: whole fields if their number was no multiple of the boxes', or if Python had them outside a list. But n empty arrays for n empty boxes are the very same arguments for one field as for n. That guess now counts only if no rank has an item.
 
-**Tests.** `flat_fields_of_empty_boxes_count_as_whole_fields` in `bindings/tests/programs/outcomes.py`. Seen to fail without the fix.
+**Cost.** Such a rank begins its round up to two trips along the tree later. Not measured.
 
-**Still open.** In Rust, C and Fortran, n empty arrays for n empty boxes are the very same arguments for one field as for n. They count as one, so n flat fields are a *mismatch*. The rank needs the number to make the round's layout, and only another API could give it. `known_issue_as_many_flat_fields_as_empty_boxes_count_as_whole_fields` shows it.
+**Tests.** `as_many_flat_fields_as_empty_boxes_count_as_whole_fields`, which was an expected failure, and `a_rank_without_items_takes_the_number_and_type_of_the_fields_from_the_others_but_no_more`.

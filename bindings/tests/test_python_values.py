@@ -164,8 +164,7 @@ def test_a_restore_into_some_fields_leaves_the_others_alone(tmp_path):
     assert particles.tolist() == [(1, 7, 3)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy makes an empty list float64")
-def test_known_issue_a_rank_may_pass_empty_lists_to_a_scatter_of_integers():
+def test_a_rank_may_pass_empty_lists_to_a_scatter_of_integers():
     program = """
 import coscatter
 with coscatter.join() as world:

@@ -57,6 +57,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --halos --gathers", 3 * cores),
         format!("--seeds={} --several-boxes", 2 * cores),
         format!("--seeds={} --several-boxes --halos --gathers", cores),
+        format!("--seeds={} --deferred --gathers", 2 * cores),
         format!("--seeds={} --on-demand --read-once", 2 * cores),
         "--seeds=3 --on-demand --read-once --beyond-budget".into(),
         format!("--seeds={} --halos --more-operations", cores),

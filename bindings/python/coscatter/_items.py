@@ -15,11 +15,13 @@ def _bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:
     return array.reshape(-1).view(np.uint8)
 
 
-def to_save(items: Any) -> tuple[NDArray[np.uint8], int]:
+def to_save(items: Any) -> tuple[NDArray[np.uint8], int | None]:
     """Their bytes, which are a copy only if the array is not in C order, and the size of one item."""
     array = np.frombuffer(items, np.uint8) if isinstance(items, bytes) else np.asarray(items, order="C")
     if array.ndim == 0:
         raise UsageError("items must be bytes, or an array with a row for each item")
+    if array.shape == (0,) and array.dtype == float:  # An empty list shows no size.
+        return _bytes_of(array), None
     return _bytes_of(array), array.itemsize * math.prod(array.shape[1:])
 
 

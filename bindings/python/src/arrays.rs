@@ -1,6 +1,5 @@
 //! NumPy arrays on their way in: lent as they are if possible, and never misread.
 
-use crate::convert;
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
 use coscatter::{Guarded, Item, Type, with_element};
@@ -8,7 +7,7 @@ use numpy::npyffi::_PyArray_GET_ITEM_DATA;
 use numpy::prelude::*;
 use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyTuple};
+use pyo3::types::PyList;
 use std::ptr::NonNull;
 
 /// An aligned array in C order, of one of the library's types.
@@ -20,6 +19,8 @@ pub(crate) struct Array<'py> {
     shape: Vec<usize>,
     pub item: Item,
     pub ty: Type,
+    /// It has no items, and the type that NumPy gives an empty list.
+    pub is_untyped: bool,
 }
 
 impl<'py> Array<'py> {
@@ -39,7 +40,9 @@ impl<'py> Array<'py> {
             // NumPy asks no alignment of a structured array, but it does of its numbers.
             _ => require(&flat_view(&array, item)?)?,
         };
-        Ok(Array { array, given: given.clone(), shape, item, ty: item.ty() })
+        let is_untyped =
+            array.is_empty() && matches!(item, Item::Plain(Type::F64) | Item::Located(Type::F64));
+        Ok(Array { array, given: given.clone(), shape, item, ty: item.ty(), is_untyped })
     }
 
     /// Like `new`, for integers of any shape.
@@ -60,23 +63,19 @@ impl<'py> Array<'py> {
         Ok(indices)
     }
 
-    /// Like `new`, for those of a scatter. An empty list has no type, so it takes that of `out`, or one that `op` allows.
-    pub fn of_values(
-        given: &Bound<'py, PyAny>,
-        op: &Bound<'_, PyAny>,
-        out: Option<&Bound<'_, PyAny>>,
-    ) -> PyResult<Array<'py>> {
+    /// Like `new`, for those of a scatter. Those that are [untyped](Self::is_untyped) take the type of `out`.
+    pub fn of_values(given: &Bound<'py, PyAny>, out: Option<&Bound<'_, PyAny>>) -> PyResult<Array<'py>> {
         let values = Array::new(given, "values")?;
-        if values.shape != [0] || !(given.is_instance_of::<PyList>() || given.is_instance_of::<PyTuple>()) {
-            return Ok(values);
-        }
-        let item = match out.and_then(|out| item_of(&out.cast::<PyUntypedArray>().ok()?.dtype())) {
-            Some(item) => item,
-            None if convert::op(&op.str()?.to_cow()?)?.is_bitwise() => Item::Plain(Type::I64),
-            None => return Ok(values),
-        };
-        let py = given.py();
-        Array::new(&py.import("numpy")?.call_method1("empty", (0, dtype_of(py, item)))?, "values")
+        let item = out.filter(|_| values.is_untyped).and_then(|out| {
+            let first = out.cast::<PyList>().map_or(Some(out.clone()), |list| list.iter().next())?;
+            item_of(&first.cast::<PyUntypedArray>().ok()?.dtype())
+        });
+        item.map_or(Ok(values), |item| Array::empty(given.py(), item))
+    }
+
+    pub fn empty(py: Python<'py>, item: Item) -> PyResult<Array<'py>> {
+        let empty = py.import("numpy")?.call_method1("empty", (0, dtype_of(py, item)))?;
+        Ok(Array { is_untyped: false, ..Array::new(&empty, "an array")? })
     }
 
     /// Its plain numbers.

@@ -88,8 +88,11 @@ pub(crate) fn take(
     let rounds =
         rounds.map_err(|_| usage("rounds must be a list of results, commits or numbers of rounds"))?;
     let plain = if items.is_instance_of::<PyBytes>() { items.clone() } else { unmasked(items, "items")? };
-    let (bytes, item_bytes): (Bound<'_, PyArray1<u8>>, usize) =
+    let (bytes, item_bytes): (Bound<'_, PyArray1<u8>>, Option<usize>) =
         py.import("coscatter._items")?.call_method1("to_save", (plain,))?.extract()?;
+    let Some(item_bytes) = item_bytes else {
+        return Ok(waiting::blocking(py, || world.checkpoint_untyped(tag, rounds, deadline).map(drop)));
+    };
     let (_read_only, bytes) = (ReadOnly::new(bytes.as_untyped(), items), bytes.try_readonly()?);
     let bytes = bytes.as_slice()?;
     Ok(waiting::blocking(py, || world.checkpoint_bytes(tag, &rounds, bytes, item_bytes, deadline).map(drop)))

@@ -34,8 +34,7 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         Error::Stopped(_) => ("Stopped", None, &[]),
         _ => ("Error", None, &[]),
     };
-    let exception =
-        py.import("coscatter._errors")?.call_method1(class, (format!("{error}{}", advice(error)),))?;
+    let exception = py.import("coscatter._errors")?.call_method1(class, (error.to_string(),))?;
     exception.setattr("round", round.map_or(0, |round| round.0))?;
     exception.setattr("ranks", PyTuple::new(py, ranks.iter().map(|rank| rank.0))?)?;
     if let Some(fault) = error.fault() {
@@ -43,18 +42,6 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         exception.setattr("is_restart", fault.is_restart())?;
     }
     Ok(exception)
-}
-
-/// Only the rank that gave an empty list knows that it did, but all must hear the likeliest cause.
-fn advice(error: &Error) -> &'static str {
-    match error.fault() {
-        Some(Fault::Mismatch { field: coscatter::Field::Type, its, others, .. })
-            if its == "F64" || others == "F64" =>
-        {
-            ". NumPy makes an empty list float64, so a rank without values needs np.empty(0, dtype)"
-        }
-        _ => "",
-    }
 }
 
 fn fault_name(fault: &Fault) -> &'static str {

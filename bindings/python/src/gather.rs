@@ -6,7 +6,7 @@ use crate::errors::usage;
 use crate::layout::Layout;
 use crate::round::{Argument, Keywords, Value};
 use crate::{grid, waiting};
-use coscatter::{Element, Index, Stats, World, with_element};
+use coscatter::{Element, Index, Item, Stats, TakenType, Type, World, with_element};
 use numpy::prelude::*;
 use numpy::{PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
@@ -36,8 +36,10 @@ impl Call<'_, '_> {
             self.out,
         )?;
         let (layout, flat_out) = (block.item.flat_layout(layout), flat_view(&out, block.item)?);
-        let checked = Checked { call: self, world, layout, block, cells, flat_out };
-        Ok(with_element!(checked.block.ty, gather_with_values(&checked))?.map(|()| out.unbind()))
+        let taken = block.is_untyped.then(TakenType::default);
+        let checked = Checked { call: self, world, layout, block, cells, flat_out, taken };
+        Ok(with_element!(checked.block.ty, gather_with_values(&checked))?
+            .and_then(|()| values(out, checked.taken)))
     }
 }
 
@@ -59,6 +61,12 @@ pub(crate) fn arrays<'py>(
     if !layout.is_grid() && !matches!(*block.shape(), [_]) && block.shape().get(1..) != Some(&[components]) {
         return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));
     }
+    let shown = wanted
+        .filter(|_| block.is_untyped)
+        .and_then(|out| item_of(&out.cast::<PyUntypedArray>().ok()?.dtype()));
+    let mut block = shown.map_or(Ok(block), |item| Array::empty(py, item))?;
+    // A gather's round does not show what pairs of numbers are.
+    block.is_untyped &= block.item.parts() == 1;
     let (shape, dtype) = (&[rows, components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
     let numpy = py.import("numpy")?;
     let out = wanted
@@ -82,6 +90,15 @@ pub(crate) fn arrays<'py>(
     Ok((block, out))
 }
 
+/// What a gather returns for its `out`, which is of doubles if the block has `taken` its type from other ranks.
+pub(crate) fn values(out: Bound<'_, PyAny>, taken: Option<TakenType>) -> PyResult<Py<PyAny>> {
+    let Some(ty) = taken.and_then(|it| it.get()).filter(|&ty| ty != Type::F64) else {
+        return Ok(out.unbind());
+    };
+    let (py, shape) = (out.py(), out.getattr("shape")?);
+    Ok(py.get_type::<PyUntypedArray>().call1((shape, dtype_of(py, Item::Plain(ty)), out))?.unbind())
+}
+
 struct Checked<'a, 'py> {
     call: &'a Call<'a, 'py>,
     world: &'a World,
@@ -89,6 +106,7 @@ struct Checked<'a, 'py> {
     block: Array<'py>,
     cells: Array<'py>,
     flat_out: Bound<'py, PyAny>,
+    taken: Option<TakenType>,
 }
 
 fn gather_with_values<T: Value>(checked: &Checked) -> Gathered<()> {
@@ -96,11 +114,13 @@ fn gather_with_values<T: Value>(checked: &Checked) -> Gathered<()> {
 }
 
 fn gather_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Gathered<()> {
-    let Checked { call, world, layout, block, cells, flat_out } = checked;
+    let Checked { call, world, layout, block, cells, flat_out, taken } = checked;
     let options = call.keywords.options(block.item)?;
     let (block, cells) = (block.lend::<T>()?, cells.lend::<I>()?);
     let arrays = (block.as_ref(), cells.as_ref());
-    fill(flat_out, |out, go_on| world.gather_while(layout, arrays, out, options, Some(go_on)))
+    fill(flat_out, |out, go_on| {
+        world.gather_while(layout, arrays, (out, taken.as_ref()), options, Some(go_on))
+    })
 }
 
 /// Has `gather` write to the numbers of an output, without the GIL.

@@ -26,6 +26,7 @@ mod round;
 mod single_value;
 #[cfg(not(target_arch = "arm"))]
 mod thread_exit;
+mod untyped;
 mod waiting;
 mod world;
 

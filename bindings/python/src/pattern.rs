@@ -8,8 +8,8 @@ use crate::output::Output;
 use crate::pending::Pending;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
-use crate::{convert, gather, waiting};
-use coscatter::{Index, Item, Stay, Type, World, with_element};
+use crate::{convert, gather, untyped, waiting};
+use coscatter::{Index, Item, Stay, TakenType, Type, World, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -51,6 +51,17 @@ impl Pattern {
         let (place, cells) = ((cells.py(), world, layout), cells::table(cells, layout)?);
         let prepared = with_index!(cells.ty, prepare(place, &cells, (first_index, skips)));
         Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0], skips, deadline })
+    }
+
+    fn begin_untyped(
+        &self,
+        stay: Stay,
+        op: Argument,
+        keywords: &Keywords,
+    ) -> PyResult<coscatter::Result<Pending>> {
+        let readings = untyped::readings((self.prepared.layout(), self.rank), op, keywords)?;
+        let deadline = keywords.deadline()?.or(self.deadline);
+        Ok(self.prepared.begin_untyped(stay, readings).map(|open| Pending::untyped(open, deadline)))
     }
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
@@ -106,11 +117,16 @@ fn begin<T: Value>(
     Ok(begun.map(|open| Pending::new((open, out), item, deadline).watched(values.numbers().py())))
 }
 
-fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &Keywords) -> Ended<()> {
+fn gather<T: Value>(
+    pattern: &Pattern,
+    block: &Array,
+    (out, taken): (Argument, Option<&TakenType>),
+    keywords: &Keywords,
+) -> Ended<()> {
     let (item, options, lent) = (block.item, keywords.options::<T>(block.item)?, block.lend::<T>()?);
     let block = lent.as_ref();
     gather::fill(&flat_view(out, item)?, |out, go_on| {
-        item.flat_pattern(&pattern.prepared).gather_while(block, out, options, Some(go_on))
+        item.flat_pattern(&pattern.prepared).gather_while(block, (out, taken), options, Some(go_on))
     })
 }
 
@@ -128,12 +144,17 @@ impl Pattern {
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
         stored: Option<Argument<'_, 'py>>,
-    ) -> PyResult<Scattered> {
+    ) -> PyResult<Py<Scattered>> {
         let keywords = Keywords { out, stored, tag, fill, deadline, ..Keywords::default() };
         self.unless_refused(op.py(), keywords, || {
-            let values = Array::of_values(values, op, keywords.out)?;
+            let values = Array::of_values(values, keywords.out)?;
             values.check_rows(self.rows, self.prepared.layout())?;
-            with_element!(values.ty, scatter(self, op, &values, &keywords))
+            if values.is_untyped && self.rows == 0 {
+                let begun = self.begin_untyped(Stay::Brief, op, &keywords)?;
+                return Ok(begun.map_err(raise).and_then(|open| open.wait_or_give_up(op.py())));
+            }
+            let ended = with_element!(values.ty, scatter(self, op, &values, &keywords))?;
+            Ok(ended.and_then(|result| Py::new(op.py(), result)))
         })
     }
 
@@ -154,8 +175,11 @@ impl Pattern {
         let deadline = keywords.deadline_if_sound().or(self.deadline);
         let stay = waiting::for_room(py, deadline, |patience| self.prepared.await_dropped(patience))?;
         let begun = converted(py, || {
-            let values = Array::of_values(values, op, keywords.out)?.guarded()?;
+            let values = Array::of_values(values, keywords.out)?.guarded()?;
             values.check_rows(self.rows, self.prepared.layout())?;
+            if values.is_untyped && self.rows == 0 {
+                return self.begin_untyped(stay, op, &keywords);
+            }
             with_element!(values.ty, begin((self, stay), op, &values, &keywords))
         })?;
         let refuse = |complaint: PyErr| {
@@ -180,7 +204,9 @@ impl Pattern {
         self.unless_refused(block.py(), keywords, || {
             let (block, out) =
                 gather::arrays((self.prepared.layout(), self.rank), &[block], (self.rows, self.skips), out)?;
-            Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
+            let taken = block.is_untyped.then(TakenType::default);
+            let ended = with_element!(block.ty, gather(self, &block, (&out, taken.as_ref()), &keywords))?;
+            Ok(ended.and_then(|()| gather::values(out, taken)))
         })
     }
 

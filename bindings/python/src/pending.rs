@@ -72,14 +72,41 @@ impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
     }
 }
 
+/// One whose items the other ranks decide. Its own type means nothing.
+struct Untyped((coscatter::Pending<u32>, Output<u32>));
+
+impl Open for Untyped {
+    fn ready_within(&self, patience: Duration) -> bool {
+        self.0.ready_within(patience)
+    }
+
+    fn finish(self: Box<Self>, _: Item) -> coscatter::Result<Scattered> {
+        self.0.0.wait_for(Duration::ZERO).map(crate::untyped::result)
+    }
+
+    fn give_up(self: Box<Self>, from_callback: bool) {
+        Box::new(self.0).give_up(from_callback);
+    }
+
+    fn release_if_failed(&mut self) {}
+}
+
 impl Pending {
     pub fn new<T: Element + numpy::Element>(
         open: (coscatter::Pending<T>, Output<T>),
         item: Item,
         deadline: Option<Duration>,
     ) -> Pending {
+        Pending::of(Box::new(open), item, deadline)
+    }
+
+    pub fn untyped(open: coscatter::Pending<u32>, deadline: Option<Duration>) -> Pending {
+        Pending::of(Box::new(Untyped((open, Output::NONE))), Item::Plain(u32::TYPE), deadline)
+    }
+
+    fn of(open: Box<dyn Open>, item: Item, deadline: Option<Duration>) -> Pending {
         Pending {
-            open: Arc::new(Mutex::new(Some(Box::new(open)))),
+            open: Arc::new(Mutex::new(Some(open))),
             outcome: Mutex::new(None),
             item,
             deadline,
@@ -136,6 +163,11 @@ impl Pending {
         py.detach(|| {
             self.open().ok().and_then(|mut open| open.take()).map(|open| open.give_up(from_callback))
         });
+    }
+
+    /// Waits as a scatter does. After Ctrl-C the arrays are the caller's again, so the library must be done with them.
+    pub fn wait_or_give_up(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
+        self.wait(py, None).inspect_err(|_| self.give_up(py, false))
     }
 
     fn poll(&self, py: Python<'_>, patience: Option<Duration>) -> PyResult<bool> {

@@ -7,7 +7,9 @@ use crate::errors::{is_complaint, usage};
 use crate::layout::Layout;
 use crate::output::Output;
 use crate::pending::Pending;
+use crate::untyped;
 use coscatter::{Element, Index, Item, Options, Stay, Type, World, with_default_floats, with_element};
+use numpy::PyUntypedArrayMethods;
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -86,11 +88,18 @@ impl Call<'_, '_> {
     pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stay: Stay) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
         let (cells, values) =
-            (cells::table(self.cells, layout)?, Array::of_values(self.values, self.op, self.keywords.out)?);
+            (cells::table(self.cells, layout)?, Array::of_values(self.values, self.keywords.out)?);
         let (cells, values) =
             if stay != Stay::Brief { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;
         let deadline = self.keywords.deadline()?.or(default_deadline);
+        if values.is_untyped && cells.numbers().is_empty() {
+            let readings = untyped::readings((layout, world.rank()), self.op, &self.keywords)?;
+            let _call = coscatter::OneCall::enter();
+            return Ok(world
+                .begin_untyped(stay, layout, readings)
+                .map(|open| Pending::untyped(open, deadline)));
+        }
         let checked = Checked { call: self, world, layout, cells, values, deadline, stay };
         with_element!(checked.values.ty, begin_with_values(&checked))
     }

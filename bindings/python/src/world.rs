@@ -137,9 +137,7 @@ impl World {
         outside: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
         let keywords = Keywords { out, stored, tag, fill, deadline, first_index, outside };
-        let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
-        // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
-        pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py(), false))
+        self.begin_call(Call { layout, op, cells, values, keywords }, false)?.wait_or_give_up(layout.py())
     }
 
     /// Collective: like `scatter`, but returns at once, so that the caller can compute meanwhile.

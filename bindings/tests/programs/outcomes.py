@@ -253,12 +253,11 @@ def flat_fields_of_empty_boxes_count_as_whole_fields(world):
         assert world.rank == 1 or np.array_equal(fields, [[1, 3, 1] * 2] * count)
 
 
-def an_empty_list_takes_the_type_that_its_call_shows_or_is_named_as_the_cause(world):
+def an_empty_list_takes_the_type_that_its_call_shows_or_that_of_the_others(world):
     layout, ones = Layout.blocks(2, 2), [1] * world.rank
     assert world.scatter(layout, "or", ones, ones).local == world.rank
     assert world.pattern(layout, ones).scatter("sum", ones, out=np.empty(1, int)).local == world.rank
-    with pytest.raises(RoundFailed, match="empty list"):
-        world.scatter(layout, "sum", ones, ones)
+    assert world.scatter(layout, "sum", ones, ones).local == world.rank
 
 
 def rounds_that_a_failure_has_ended_leave_their_arrays_to_the_retry(world):

@@ -201,6 +201,11 @@ impl Report {
         }
     }
 
+    /// What most of these ranks intend, if any has a sound call.
+    pub fn commonest_intent(&self) -> Option<Intent> {
+        self.camps.first().map(|camp| camp.intent)
+    }
+
     /// What all ranks intend, or why the round can't go on. A mismatch is blamed on the minority.
     pub fn verdict(&self) -> Result<Intent, Fault> {
         // A layout that is too large is more likely one rank's mistake. Other faults may hide their rank's call.

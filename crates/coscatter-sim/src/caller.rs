@@ -228,6 +228,8 @@ impl Caller {
         let is_owed_block = matches!(&submission, Submission::Scatter(spec, _) if spec.is_unstored);
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();
+        let may_defer = around.scenario.defers && !matches!(call, Call::Close | Call::Refuse(_));
+        let call = if may_defer && !rng.one_in(4) { Call::Deferred(Box::new(|_| call)) } else { call };
         self.requests.push(Request::Begin(ticket, call));
         self.open.push_back(Open {
             round,

@@ -102,6 +102,9 @@ pub struct Options {
     /// With --on-demand: they can make them only once, as in an accumulation
     #[arg(long, requires = "on_demand")]
     pub read_once: bool,
+    /// Let most ranks wait to hear the call of others, as those do that give no values.
+    #[arg(long)]
+    pub deferred: bool,
     /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
     #[arg(long)]
     pub out_of_step: bool,
@@ -191,6 +194,7 @@ pub struct Scenario {
     pub has_patterns: bool,
     pub has_halos: bool,
     pub read_once: bool,
+    pub defers: bool,
     pub several_boxes: bool,
     pub on_demand: bool,
     /// One in so many restarts is on a copy of its store.
@@ -255,6 +259,7 @@ impl Scenario {
             has_patterns: options.patterns,
             has_halos: options.halos,
             read_once: options.read_once,
+            defers: options.deferred,
             several_boxes: options.several_boxes,
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),

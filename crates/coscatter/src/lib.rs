@@ -59,6 +59,8 @@ pub use api::pending::Pending;
 #[doc(hidden)]
 pub use api::pending::Stay;
 pub use api::scattered::{Commit, Scattered};
+#[doc(hidden)]
+pub use api::untyped::{Reading, TakenType};
 pub use api::world::World;
 pub use bootstrap::config::{Config, Durability};
 pub use bootstrap::key::Key;

@@ -38,7 +38,8 @@ impl CheckpointRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointSpec {
     tag: u64,
-    item_bytes: u64,
+    /// The size of one item.
+    pub item_bytes: u64,
     /// How many rounds it names, the newest of them, and a digest of all in their order.
     rounds: (u32, Round, u64),
 }

@@ -231,7 +231,7 @@ pub struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     /// The most values that a cell may have in all fields together.
-    const MOST_WIDTH: usize = 4096;
+    pub(super) const MOST_WIDTH: usize = 4096;
 
     pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
         let arrays = shape.arrays.len();
@@ -316,6 +316,12 @@ impl<'a> Fields<'a> {
     /// What the call computes.
     pub fn purpose(&self) -> Purpose {
         Purpose::new(Collective::Halo(self.spec), self.widths.iter().copied())
+    }
+
+    /// Whether no array has an item. Each could then be a whole field or that of one box, and of any type.
+    pub fn is_empty(&self) -> bool {
+        self.padding.is_empty()
+            && self.shape.arrays.iter().all(|(extents, is_empty)| *is_empty || extents.contains(&0))
     }
 
     pub(super) fn width(&self) -> usize {

@@ -14,9 +14,11 @@ pub use fields::{FieldMut, Fields, Parts};
 pub use shared::{Lists, Rendezvous};
 
 use crate::node::Call;
-use coscatter_base::{Cells, Host, Input, JobConfig, Layout, Op, Spec, Type, Values, Writes, mix};
-use coscatter_data::Pattern;
+use coscatter_base::{
+    Cells, Collective, HaloSpec, Host, Input, JobConfig, Layout, Op, Purpose, Spec, Type, Values, Writes, mix,
+};
 use coscatter_data::combine::NoMemory;
+use coscatter_data::{Intent, Pattern};
 use fields::{BATCH, Shape};
 use points::reserve;
 use schedule::Schedule;
@@ -75,18 +77,26 @@ impl Halo {
 
     fn schedule(&self, fields: &Fields) -> &Schedule {
         assert!(fields.have(&self.shape), "the fields were checked by another halo");
-        self.fill.as_ref().filter(|_| fields.spec.op.is_none()).unwrap_or(&self.combine)
+        self.schedule_of(fields.spec.op)
+    }
+
+    fn schedule_of(&self, op: Option<Op>) -> &Schedule {
+        self.fill.as_ref().filter(|_| op.is_none()).unwrap_or(&self.combine)
     }
 
     /// The layout of the slots' values, and the cells of it that this rank writes.
     pub fn writes(&self, fields: &Fields) -> Result<(Layout, Vec<u64>), NoMemory> {
-        let (schedule, width, mut cells) = (self.schedule(fields), fields.width() as u64, Vec::new());
+        Halo::writes_of(self.schedule(fields), fields.width() as u64)
+    }
+
+    fn writes_of(schedule: &Schedule, width: u64) -> Result<(Layout, Vec<u64>), NoMemory> {
+        let mut cells = Vec::new();
         let blocks = schedule.slots.iter().scan(0, |end, slots| {
             *end += slots * width;
             Some(*end - slots * width..*end)
         });
         let layout = Layout::try_ranges(blocks)?.expect("the blocks follow each other");
-        reserve(&mut cells, schedule.sends.len() * fields.width())?;
+        reserve(&mut cells, schedule.sends.len() * width as usize)?;
         for (rank, slots) in &schedule.targets {
             let start = layout.block(*rank).start;
             cells.extend(start + slots.start * width..start + slots.end * width);
@@ -94,23 +104,25 @@ impl Halo {
         Ok((layout, cells))
     }
 
+    fn pattern(&self, job: (&JobConfig, Host), called: HaloSpec) -> Result<Arc<Pattern>, NoMemory> {
+        let (cache, kind) = (&mut *self.cache(), (called.op.is_none(), called.width as usize));
+        if let Some((_, pattern)) = cache.patterns.iter().find(|it| it.0 == kind) {
+            return Ok(pattern.clone());
+        }
+        let (layout, cells) = Halo::writes_of(self.schedule_of(called.op), called.width.into())?;
+        let pattern = Arc::new(Pattern::new(job, &layout, Cells::U64(&cells), 0));
+        // One that lacked memory fails its round, and the retry makes another.
+        if pattern.indices() == cells.len() {
+            cache.patterns.truncate(MOST_PATTERNS - 1);
+            cache.patterns.push_front((kind, pattern.clone()));
+        }
+        Ok(pattern)
+    }
+
     /// Copies what the other ranks need of the `fields`, and gives the round's call.
     pub fn call(&self, job: (&JobConfig, Host), fields: &Fields, tag: u64) -> Result<Call, NoMemory> {
-        let (sends, kind) = (&self.schedule(fields).sends, (fields.spec.op.is_none(), fields.width()));
+        let (sends, pattern) = (&self.schedule(fields).sends, self.pattern(job, fields.spec)?);
         let cache = &mut *self.cache();
-        let pattern = match cache.patterns.iter().find(|it| it.0 == kind) {
-            Some((_, pattern)) => pattern.clone(),
-            None => {
-                let (layout, cells) = self.writes(fields)?;
-                let pattern = Arc::new(Pattern::new(job, &layout, Cells::U64(&cells), 0));
-                // One that lacked memory fails its round, and the retry makes another.
-                if pattern.indices() == cells.len() {
-                    cache.patterns.truncate(MOST_PATTERNS - 1);
-                    cache.patterns.push_front((kind, pattern.clone()));
-                }
-                pattern
-            }
-        };
         let mut packed = Arc::get_mut(&mut cache.packed).map(std::mem::take).unwrap_or_default();
         let (values, held) = (sends.len() * fields.width(), packed.len());
         reserve(&mut packed, values.saturating_sub(held))?;
@@ -119,14 +131,42 @@ impl Halo {
             fields.load(sends, first..sends.len().min(first + BATCH), bits);
         }
         cache.packed = Arc::new(packed);
-        let spec = Spec::new(pattern.layout(), Op::Or, Type::U64, tag, 0);
-        let spec = Spec {
-            layout: mix(spec.layout ^ self.digest),
-            is_unstored: true,
-            purpose: Some(fields.purpose()),
-            ..spec
-        };
+        let spec = self.spec(pattern.layout(), fields.purpose(), tag);
         Ok(Call::Patterned { spec, pattern, input: Box::new(Packed(cache.packed.clone())) })
+    }
+
+    fn spec(&self, layout: &Layout, purpose: Purpose, tag: u64) -> Spec {
+        let spec = Spec::new(layout, Op::Or, Type::U64, tag, 0);
+        Spec { layout: mix(spec.layout ^ self.digest), is_unstored: true, purpose: Some(purpose), ..spec }
+    }
+
+    /// The call for `fields` that are [empty](Fields::is_empty). It takes their number and type from the other ranks.
+    ///
+    /// The node then takes the cache's lock, so a caller's thread must hold that only with its signals blocked.
+    pub fn deferred_call(self: &Arc<Self>, job: (JobConfig, Host), fields: &Fields, tag: u64) -> Call {
+        let (halo, own) = (self.clone(), fields.spec);
+        Call::Deferred(Box::new(move |intent| {
+            let called = match intent {
+                Some(Intent::Unstored(_, Some(Purpose { call: Collective::Halo(theirs), .. })))
+                    if theirs.width as usize <= Fields::MOST_WIDTH =>
+                {
+                    HaloSpec { op: own.op, ..theirs }
+                }
+                _ => own,
+            };
+            halo.pattern((&job.0, job.1), called).map_or_else(
+                |lack| Call::NoMemory(lack.0),
+                |pattern| {
+                    let spec = halo.spec(pattern.layout(), Purpose::new(Collective::Halo(called), []), tag);
+                    Call::Patterned { spec, pattern, input: Box::new(Packed(Arc::default())) }
+                },
+            )
+        }))
+    }
+
+    /// The values of the largest block, in a round of these `fields`.
+    pub fn most_slots(&self, fields: &Fields) -> u64 {
+        self.schedule(fields).slots.iter().max().map_or(0, |slots| slots * fields.width() as u64)
     }
 
     /// That for a round of these `fields`.

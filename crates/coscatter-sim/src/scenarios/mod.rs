@@ -59,6 +59,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         has_patterns: false,
         has_halos: false,
         read_once: false,
+        defers: false,
         several_boxes: false,
         seed: 1,
         fault_mix: FaultMix::Single,

@@ -3,6 +3,7 @@
 use crate::api::input::{self, Index};
 use crate::api::options::Options;
 use crate::api::padded;
+use crate::api::untyped::TakenType;
 use crate::api::world::World;
 use crate::error::Result;
 use coscatter_base::{Layout, Stats};
@@ -50,7 +51,7 @@ impl World {
         out: &mut [T],
         options: Options<T>,
     ) -> Result<Stats> {
-        self.gather_while(layout, (block, cells), out, options, None)
+        self.gather_while(layout, (block, cells), (out, None), options, None)
     }
 
     /// For a binding whose waits can be interrupted. It asks `go_on` now and then, and gives up if that says no.
@@ -59,7 +60,7 @@ impl World {
         &self,
         layout: &Layout,
         (block, cells): (&[T], &[I]),
-        out: &mut [T],
+        (out, untyped): (&mut [T], Option<&TakenType>),
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
@@ -73,6 +74,7 @@ impl World {
             out,
             |input| {
                 let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
+                let call = if let Some(taken) = untyped { taken.defer(call) } else { call };
                 self.engine.requests.call(call, options.deadline, go_on)
             },
         )?;

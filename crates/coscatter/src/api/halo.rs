@@ -10,7 +10,7 @@ use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::RequestQueue;
-use coscatter_base::{Host, JobConfig, Layout, Op, Rank, Round, Spec, Stats, Type};
+use coscatter_base::{Collective, Host, JobConfig, Layout, Op, Purpose, Rank, Round, Spec, Stats, Type};
 use coscatter_core::halo::{self, FieldMut, Fields, Parts, Scratch};
 use coscatter_core::node::{Answer, Call, Refusal, Request};
 use std::collections::BTreeMap;
@@ -44,15 +44,30 @@ struct Shared {
     requests: Arc<RequestQueue>,
     rank: Rank,
     job: (JobConfig, Host),
-    halo: halo::Halo,
+    halo: Arc<halo::Halo>,
     /// The rounds that have been left in doubt since its last call was made.
     doubted: Mutex<Doubted>,
 }
 
 /// What it takes to apply a round. A call that was refused has none.
 struct Merge {
-    spec: Spec,
+    purpose: Purpose,
+    tag: u64,
+    /// That of its round, unless the fields were empty and left it to the other ranks.
+    spec: Option<Spec>,
     scratch: Scratch,
+}
+
+impl Merge {
+    fn op(&self) -> Option<Op> {
+        let Collective::Halo(halo) = self.purpose.call else { unreachable!("it is a halo's round") };
+        halo.op
+    }
+
+    fn is_of(&self, round: Spec) -> bool {
+        let is_alike = round.tag == self.tag && round.halo().is_some_and(|it| it.op == self.op());
+        self.spec.map_or(is_alike, |spec| spec == round)
+    }
 }
 
 type Doubted = BTreeMap<Round, Option<Merge>>;
@@ -98,7 +113,7 @@ impl World {
 
     pub(super) fn adopt(&self, halo: halo::Halo) -> Halo {
         let (requests, job) = (self.engine.requests.clone(), (self.job_config, self.host()));
-        let shared = Shared { requests, rank: self.rank, job, halo, doubted: Mutex::default() };
+        let shared = Shared { requests, rank: self.rank, job, halo: halo.into(), doubted: Mutex::default() };
         Halo { shared: shared.into(), tag: 0, deadline: None }
     }
 }
@@ -171,7 +186,11 @@ impl Halo {
 
     /// The memory that it holds between rounds: up to about 20 bytes for each cell that is sent or received, and 12 for each value.
     pub fn bytes(&self) -> usize {
-        if self.shared.requests.is_forked() { 0 } else { self.shared.halo.bytes() }
+        if self.shared.requests.is_forked() {
+            0
+        } else {
+            coscatter_os::memory::uninterrupted(|| self.shared.halo.bytes())
+        }
     }
 
     /// Like [`World::refuse`], with this halo's deadline. Collective.
@@ -272,12 +291,18 @@ impl Halo {
         let Shared { requests, job: (job_config, host), halo, .. } = &*self.shared;
         let fields = self.check(op, fields)?;
         fields.check_padding()?;
-        let scratch = halo.scratch(&fields)?;
+        let merge =
+            Merge { purpose: fields.purpose(), tag: self.tag, spec: None, scratch: halo.scratch(&fields)? };
+        if fields.is_empty() {
+            requests.expect_values(job_config, halo.most_slots(&fields));
+            let call = halo.deferred_call((*job_config, *host), &fields, self.tag);
+            return Ok((fields, call, merge, Layout::blocks(1, 1)));
+        }
         let call = crate::with_default_floats(|| halo.call((job_config, *host), &fields, self.tag))?;
         let Call::Patterned { spec, pattern, input } = &call else { unreachable!("a halo has a pattern") };
         let (spec, layout) = (*spec, pattern.layout().clone());
         requests.expect_scatter(job_config, &layout, input.writes().values.shape().1);
-        Ok((fields, call, Merge { spec, scratch }, layout))
+        Ok((fields, call, Merge { spec: Some(spec), ..merge }, layout))
     }
 
     /// Checks the fields that are to take the outcome of a round that has been begun. A refusal needs none.
@@ -286,10 +311,10 @@ impl Halo {
         merge: Option<&Merge>,
         fields: Result<&'a mut [FieldMut], String>,
     ) -> Result<Option<Fields<'a>>> {
-        let Some(Merge { spec, .. }) = merge else { return Ok(None) };
-        let (begun, halo) = spec.purpose.zip(spec.halo()).expect("it is a halo's round");
+        let Some(merge) = merge else { return Ok(None) };
+        let begun = merge.purpose;
         let checked =
-            self.check(halo.op, fields.map_err(Error::Usage)?).and_then(|fields| match fields.purpose() {
+            self.check(merge.op(), fields.map_err(Error::Usage)?).and_then(|fields| match fields.purpose() {
                 same if same == begun => Ok(Some(fields)),
                 other => Err(format!("they are those of a {other}")),
             });
@@ -321,9 +346,9 @@ impl Halo {
             let fields = self.check_again(oldest.get().as_ref(), fields)?;
             (*oldest.key(), oldest.remove().zip(fields))
         };
-        let spec = merge.as_ref().map(|(merge, _)| merge.spec);
+        let is_its = |spec| merge.as_ref().is_some_and(|(merge, _)| merge.is_of(spec));
         let result = match requests.ask(self.deadline, |ticket| Request::Outcome(ticket, round))? {
-            answer @ Answer::Committed { record, .. } if Some(record.spec) == spec => {
+            answer @ Answer::Committed { record, .. } if is_its(record.spec) => {
                 Scattered::new(requests, *rank, &Layout::blocks(1, 1), answer)
             }
             Answer::Committed { .. } | Answer::Gathered(..) => Err(none()),

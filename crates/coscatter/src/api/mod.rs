@@ -23,4 +23,5 @@ mod rewritten;
 pub(crate) mod scattered;
 mod shared;
 mod steps;
+pub(crate) mod untyped;
 pub(crate) mod world;

@@ -7,6 +7,7 @@ use crate::api::padded::{self, room_for_copy};
 use crate::api::pending::{Pending, Stay};
 use crate::api::rewritten::copies_in_a_cell;
 use crate::api::scattered::Scattered;
+use crate::api::untyped::{self, Reading, TakenType};
 use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::RequestQueue;
@@ -183,6 +184,14 @@ impl Pattern {
         self.begin_call((Call::refusal(why), stay), deadline, None)
     }
 
+    /// See [`World::begin_untyped`](crate::World::begin_untyped).
+    #[doc(hidden)]
+    pub fn begin_untyped(&self, stay: Stay, readings: (Reading, Vec<Reading>)) -> Result<Pending<u32>> {
+        self.expect(0);
+        let call = untyped::scatter(self.layout(), Some(self.prepared.clone()), readings);
+        self.begin_call((call, stay), None, None)
+    }
+
     /// See [`World::await_dropped`](crate::World::await_dropped).
     #[doc(hidden)]
     pub fn await_dropped(&self, patience: Duration) -> bool {
@@ -216,7 +225,7 @@ impl Pattern {
 
     /// Like [`World::gather_into`](crate::World::gather_into). The first index is the pattern's own. Collective.
     pub fn gather_into<T: Element>(&self, block: &[T], out: &mut [T], options: Options<T>) -> Result<Stats> {
-        self.gather_while(block, out, options, None)
+        self.gather_while(block, (out, None), options, None)
     }
 
     /// For a binding whose waits can be interrupted. It asks `go_on` now and then, and gives up if that says no.
@@ -224,7 +233,7 @@ impl Pattern {
     pub fn gather_while<T: Element>(
         &self,
         block: &[T],
-        out: &mut [T],
+        (out, untyped): (&mut [T], Option<&TakenType>),
         options: Options<T>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Stats> {
@@ -234,7 +243,9 @@ impl Pattern {
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0, false), block, out, |input| {
-            self.requests.call(Call::PatternedGather { spec, pattern, input }, options.deadline, go_on)
+            let call = Call::PatternedGather { spec, pattern, input };
+            let call = if let Some(taken) = untyped { taken.defer(call) } else { call };
+            self.requests.call(call, options.deadline, go_on)
         })?;
         self.requests.gathered(answer)
     }

@@ -1,5 +1,6 @@
 //! The result of a committed round.
 
+use crate::api::item::Item;
 use crate::error::{Error, Result};
 use crate::os::floats::with_default_floats;
 use crate::os::spare;
@@ -99,6 +100,24 @@ impl<T: Element> Scattered<T> {
             stats,
             element: PhantomData,
         })
+    }
+
+    /// The items of a round that was [begun untyped](crate::World::begin_untyped).
+    #[doc(hidden)]
+    pub fn item(&self) -> Item {
+        match Item::of(self.record.spec.op, self.record.spec.ty) {
+            Item::Plain(ty) if self.record.spec.components != self.layout.components() => Item::Complex(ty),
+            item => item,
+        }
+    }
+
+    /// The result of such a round, as the numbers of those items.
+    #[doc(hidden)]
+    pub fn retyped<U: Element>(self) -> Scattered<U> {
+        let Scattered { requests, rank, record, layout, stored_layout, block, first_index, stats, .. } = self;
+        assert_eq!(U::TYPE, record.spec.ty);
+        let (layout, element) = (layout.with_components(record.spec.components), PhantomData);
+        Scattered { requests, rank, record, layout, stored_layout, block, first_index, stats, element }
     }
 
     /// The same result, whose block was made from those of the layout `stored`.

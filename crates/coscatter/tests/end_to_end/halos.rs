@@ -162,8 +162,7 @@ fn an_empty_box_may_be_padded_while_its_ghosts_hold_no_term() {
 }
 
 #[test]
-#[should_panic(expected = "Mismatch")]
-fn known_issue_as_many_flat_fields_as_empty_boxes_count_as_whole_fields() {
+fn as_many_flat_fields_as_empty_boxes_count_as_whole_fields() {
     let results = job(&[1, 1], |world| {
         let boxes = [[[0..1, 0..1], [1..2, 0..1]], [[0..0, 0..0], [0..0, 0..0]]];
         let grid = Layout::from_boxes([2, 1], boxes, Order::C, false).unwrap();
@@ -171,4 +170,25 @@ fn known_issue_as_many_flat_fields_as_empty_boxes_count_as_whole_fields() {
         world.halo(&grid, [1, 0], [true; 2]).unwrap().fill(&mut fields)
     });
     results.into_iter().for_each(|result| drop(result.unwrap()));
+}
+
+#[test]
+fn a_rank_without_items_takes_the_number_and_type_of_the_fields_from_the_others_but_no_more() {
+    job(&[1, 1], |world| {
+        let boxes = [[[0..0, 0..0], [0..0, 0..0]], [[0..1, 0..1], [1..2, 0..1]]];
+        let grid = Layout::from_boxes([2, 1], boxes, Order::C, false).unwrap();
+        let halo = world.halo(&grid, [1, 0], [true; 2]).unwrap();
+        for count in [1, 2, 2, 3, 1] {
+            let (mut fields, mut empty) = (vec![vec![1; 6]; count], vec![Vec::<f64>::new(); 2]);
+            if world.rank() == 0 {
+                halo.begin(Sum, &mut empty).unwrap().wait(&mut empty).unwrap();
+            } else {
+                halo.combine(Sum, &mut fields).unwrap();
+                assert_eq!(fields, vec![[1, 3, 1, 1, 3, 1]; count]);
+            }
+        }
+        let mut field = vec![1; 6 * world.rank()];
+        let error = halo.combine([Sum, coscatter::Max][world.rank()], [&mut field]).unwrap_err();
+        assert!(matches!(error.fault(), Some(coscatter::Fault::Mismatch { .. })), "{error}");
+    });
 }

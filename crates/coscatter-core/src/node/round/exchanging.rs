@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 impl Current {
     /// A message under another address is for routes that have yet to come, or else for none that matter.
     pub fn exchange_message(&mut self, parts: &mut Parts, envelope: Envelope) {
-        let is_uncalled = self.is_uncalled();
+        let is_uncalled = matches!(self.stage, Stage::Uncalled | Stage::Deferred(_));
         match self.exchange_mut() {
             Some(exchange) if exchange.topic() == envelope.topic => {
                 let from = envelope.from.0;
