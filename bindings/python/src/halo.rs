@@ -342,15 +342,14 @@ impl PendingHalo {
 
     fn __exit__(this: Py<Self>, kind: Argument, _error: Argument, _traceback: Argument) -> PyResult<()> {
         let (py, round) = (kind.py(), this.get());
+        let waited = if kind.is_none() && round.is_open(py) { round.wait(py, None) } else { Ok(()) };
         if !round.is_open(py) {
-            return Ok(());
-        } else if kind.is_none() {
-            return round.wait(py, None);
+            return waited;
         }
         py.detach(|| round.state().and_then(|state| state.0.as_ref().map(coscatter::PendingHalo::set_aside)));
         if let Some(left) = round.left.upgrade() {
             lock(&left).push(this);
         }
-        Ok(())
+        waited
     }
 }

@@ -26,10 +26,10 @@ pub(crate) fn poll(
     loop {
         let left = patience.map_or(Duration::MAX, |patience| patience.saturating_sub(start.elapsed()));
         let ready = py.detach(|| ready_within(left.min(SLICE)));
+        py.check_signals()?;
         if ready || left <= SLICE {
             return Ok(ready);
         }
-        py.check_signals()?;
     }
 }
 

@@ -1,6 +1,7 @@
 """Calls that are interrupted, short of memory or unlike each other, on two ranks. The argument names the case."""
 
 import contextlib
+import os
 import resource
 import signal
 import sys
@@ -73,6 +74,28 @@ def an_interrupted_call_changes_no_array_and_leaves_its_commit(world):
         assert array == 1
         nodes.resume(array)
     assert array == 7
+
+
+def an_interruption_at_the_end_of_a_halos_block_leaves_its_round_to_resume(world):
+    nodes, array = world.shared([7]), np.ones(1)
+    with interrupted(world), nodes.begin("sum", array):
+        pass
+    if world.rank == 0:
+        assert array == 1
+        nodes.resume(array)
+    assert array == 2
+
+
+def a_forked_child_cannot_add_to_an_accumulation(world):
+    with world.accumulate(Layout.blocks(2, 2), "sum") as writes:
+        if (child := os.fork()) == 0:
+            try:
+                writes.add([0], [1.0])
+            finally:
+                os._exit(sys.exc_info()[0] is not UsageError)
+        assert os.waitpid(child, 0)[1] == 0
+        writes.add([0, 1], [1.0, 1.0])
+    assert writes.result.local == 2
 
 
 def an_interrupted_question_is_answered_when_it_is_asked_again(world):

@@ -253,9 +253,8 @@ impl Halo {
         self.check_not_forked().map(|()| !self.doubted().is_empty())
     }
 
-    /// It turns a forked child away before any lock, which may be held there.
     fn check_not_forked(&self) -> Result<()> {
-        if self.shared.requests.is_forked() { self.shared.requests.commit_state().map(drop) } else { Ok(()) }
+        self.shared.requests.check_not_forked()
     }
 
     fn doubted(&self) -> MutexGuard<'_, Doubted> {

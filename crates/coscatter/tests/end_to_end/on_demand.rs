@@ -295,3 +295,26 @@ fn sums_on_demand_that_stay_at_home_on_a_grid_have_the_bits_of_a_scatter() {
         assert_eq!((made.stats().passes, made.stats().writes), (1, 600_000));
     });
 }
+
+#[test]
+fn a_panic_after_another_ranks_callback_has_failed_the_round_cancels_nothing() {
+    let is_reading_again = AtomicUsize::new(0);
+    job_with(&[1, 1], small, |world| {
+        let mut readings = 0;
+        let callback = |range: Range<usize>, out: &mut Chunk<u32, u32>| {
+            readings += u32::from(range.start == 0);
+            if readings == 1 {
+                return ones(range, out);
+            } else if world.rank() == 1 {
+                is_reading_again.store(1, Relaxed);
+                wait_until(|| world.status().unwrap().decided.0 > 0);
+                ones(0..MANY, out);
+            }
+            wait_until(|| is_reading_again.load(Relaxed) == 1);
+            std::panic::resume_unwind(Box::new(()))
+        };
+        let layout = Layout::blocks(CELLS, 2);
+        assert!(catch_unwind(AssertUnwindSafe(|| world.scatter_from(&layout, Sum, MANY, callback))).is_err());
+        assert_is_usable(world);
+    });
+}

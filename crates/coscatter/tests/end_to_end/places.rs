@@ -168,3 +168,17 @@ fn an_accumulation_that_a_panic_drops_is_a_crash_if_the_rank_ends_and_otherwise_
         }
     });
 }
+
+#[test]
+fn an_interruption_within_a_brief_wait_leaves_the_call_to_be_made_again() {
+    job(&[1, 1], |world| {
+        if world.rank() == 0 {
+            // It is asked only after a slice of the wait, or at its end.
+            let ended = coscatter::while_wanted(|| false, || world.wants_checkpoint());
+            assert!(matches!(ended, Err(Error::InDoubt { .. })), "{ended:?}");
+        }
+        // Given up before its answer, the first call has failed on both ranks.
+        drop(world.wants_checkpoint());
+        assert_in_step(world);
+    });
+}

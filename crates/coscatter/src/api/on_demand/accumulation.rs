@@ -130,6 +130,8 @@ impl<T: Element> Accumulation<T> {
 
     #[inline]
     fn enter(&mut self) -> Result<()> {
+        // A forked child would add to its own copy of the buffer.
+        self.chunk.requests.check_not_forked()?;
         self.chunk.began = None;
         self.state.as_ref().map(drop).map_err(Error::clone)
     }

@@ -357,9 +357,10 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     }
 
     fn stop(&mut self, failure: Result<Next, BadInput>) {
-        if !std::mem::replace(&mut self.has_stopped, true) && !self.requests.is_forked() {
+        // The round may have stopped taking writes. Its caller knows of this failure all the same.
+        self.has_stopped = true;
+        if !std::mem::replace(&mut self.is_refused, true) && !self.requests.is_forked() {
             self.empty();
-            self.is_refused = failure.is_err();
             self.begin(false).1.fail(failure);
             self.requests.wake_engine();
         }

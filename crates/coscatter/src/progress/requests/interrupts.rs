@@ -57,11 +57,12 @@ impl RequestQueue {
         let (whole, began) = (deadline.or(self.default_deadline).unwrap_or(Duration::MAX), Instant::now());
         loop {
             let left = whole.saturating_sub(began.elapsed());
-            if self.is_ready(ticket, left.min(SLICE)) || left <= SLICE {
-                return self.take(ticket, Some(Duration::ZERO));
-            }
+            let is_over = self.is_ready(ticket, left.min(SLICE)) || left <= SLICE;
+            // Also if the answer has come, or the interruption would take its place unnoticed.
             if !with_signals(&mut *go_on) {
                 return self.take(ticket, Some(Duration::ZERO)).map(|answer| self.withhold(answer));
+            } else if is_over {
+                return self.take(ticket, Some(Duration::ZERO));
             }
         }
     }

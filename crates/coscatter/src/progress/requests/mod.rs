@@ -277,6 +277,11 @@ impl RequestQueue {
         std::process::id() != self.process
     }
 
+    /// Turns a forked child away before any lock, which may be held there.
+    pub fn check_not_forked(&self) -> Result<()> {
+        if self.is_forked() { self.enter().map(drop) } else { Ok(()) }
+    }
+
     fn enter(&self) -> Result<Guard<'_, State>> {
         if self.is_forked() {
             let text = "this world belongs to the process that joined it, and cannot be used after a fork";
