@@ -98,6 +98,41 @@ def a_forked_child_cannot_add_to_an_accumulation(world):
     assert writes.result.local == 2
 
 
+def doubt_behind_a_failure(world, values, /):
+    """Rank 0's allreduce is in doubt behind a round that rank 1 then fails. Gives the number that the doubt names."""
+    name = world.allreduce("sum", np.random.default_rng().integers(2**60))
+    is_in_doubt = Path(tempfile.gettempdir(), f"doubt-{name}")
+    if world.rank == 1:
+        until(is_in_doubt.exists)
+        with pytest.raises(RoundFailed):
+            world.refuse("the old failure")
+        return None
+    pending = world.begin(Layout.blocks(2, 2), "sum", [0], [1.0])
+    with pytest.raises(InDoubt) as doubt:
+        world.allreduce("sum", np.ones(values), deadline=0)
+    is_in_doubt.touch()
+    with pytest.raises(RoundFailed):
+        pending.wait()
+    return doubt.value.round
+
+
+def a_cancelled_call_of_two_rounds_leaves_the_number_that_it_never_named_to_the_next(world):
+    if named := doubt_behind_a_failure(world, 2000):
+        with pytest.raises(Cancelled):
+            world.outcome(named)
+    result = world.scatter(Layout.blocks(2, 2), "sum", [0], [1.0])
+    assert world.outcome(result.round).round == result.round
+
+
+def an_interrupted_call_takes_over_the_number_of_a_cancelled_one(world):
+    named = doubt_behind_a_failure(world, 2000)
+    with interrupted(world):
+        world.wants_checkpoint()
+    if named:
+        assert world.status()["decided"] == named
+        world.outcome(named)
+
+
 def an_interrupted_question_is_answered_when_it_is_asked_again(world):
     for call, due in [
         (world.wants_checkpoint, False),

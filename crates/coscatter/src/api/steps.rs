@@ -95,12 +95,15 @@ impl<'a> Steps<'a> {
 
     /// The call's error for that of a round which is not its last. After a doubt it gives up the next round, and names that.
     pub fn cut_short(&self, error: Error) -> Error {
-        let Error::InDoubt { .. } = error else { return error };
+        let Error::InDoubt { round, .. } = error else { return error };
         let next = self.requests.open_at(self.place, Call::GiveUp);
         match next.and_then(|ticket| self.requests.take(ticket, Some(Duration::ZERO))) {
             // The round in doubt has not committed, so it ends the call on every rank.
             Ok(Answer::Cancelled(..)) => error,
-            Ok(answer) => self.requests.hand_over(self.requests.withhold(answer)),
+            Ok(answer) => {
+                self.requests.unname(round);
+                self.requests.hand_over(self.requests.withhold(answer))
+            }
             Err(error) => error,
         }
     }

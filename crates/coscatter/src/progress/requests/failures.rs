@@ -86,6 +86,15 @@ impl RequestQueue {
         self.enter().is_ok_and(|it| it.last_call_in_doubt == Some(round))
     }
 
+    /// See [`Request::Unname`].
+    pub fn unname(&self, round: Round) {
+        if let Ok(mut state) = self.enter() {
+            state.doubted.remove(&round);
+            state.cancelled.remove(&round);
+        }
+        self.tell(Request::Unname(round));
+    }
+
     fn doubt(&self, round: Round, foreseen: Option<Foreseen>) {
         let Ok(mut state) = self.enter() else { return };
         state.last_call_in_doubt = state.last_call_in_doubt.max(Some(round));

@@ -87,6 +87,7 @@ impl RequestQueue {
             }
             _ => return answer,
         };
+        self.tell(Request::Unname(round));
         Answer::InDoubt(round, Vec::new())
     }
 }
