@@ -26,7 +26,6 @@ mod round;
 mod single_value;
 #[cfg(not(target_arch = "arm"))]
 mod thread_exit;
-mod untyped;
 mod waiting;
 mod world;
 

@@ -7,8 +7,8 @@ use crate::layout::Layout;
 use crate::output::Output;
 use crate::pending::Pending;
 use crate::results::Scattered;
-use crate::round::{Argument, Keywords, Value};
-use crate::{convert, gather, untyped, waiting};
+use crate::round::{Argument, Keywords, Value, readings};
+use crate::{convert, gather, waiting};
 use coscatter::{Index, Item, Stay, TakenType, Type, World, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Pattern {
         op: Argument,
         keywords: &Keywords,
     ) -> PyResult<coscatter::Result<Pending>> {
-        let readings = untyped::readings((self.prepared.layout(), self.rank), op, keywords)?;
+        let readings = readings((self.prepared.layout(), self.rank), op, keywords)?;
         let deadline = keywords.deadline()?.or(self.deadline);
         Ok(self.prepared.begin_untyped(stay, readings).map(|open| Pending::untyped(open, deadline)))
     }

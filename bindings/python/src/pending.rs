@@ -7,7 +7,7 @@ use crate::locking::lock;
 use crate::output::Output;
 use crate::results::Scattered;
 use crate::waiting;
-use coscatter::{Element, Item};
+use coscatter::{Element, Item, with_element};
 use pyo3::prelude::*;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -75,13 +75,22 @@ impl<T: Element + numpy::Element> Open for (coscatter::Pending<T>, Output<T>) {
 /// One whose items the other ranks decide. Its own type means nothing.
 struct Untyped((coscatter::Pending<u32>, Output<u32>));
 
+/// The result of such a round, in the type that it has taken.
+fn retyped(untyped: coscatter::Scattered<u32>) -> Scattered {
+    fn typed<T: Element + numpy::Element>(untyped: coscatter::Scattered<u32>, item: Item) -> Scattered {
+        Scattered::new(untyped.retyped::<T>(), item)
+    }
+    let item = untyped.item();
+    with_element!(item.ty(), typed(untyped, item))
+}
+
 impl Open for Untyped {
     fn ready_within(&self, patience: Duration) -> bool {
         self.0.ready_within(patience)
     }
 
     fn finish(self: Box<Self>, _: Item) -> coscatter::Result<Scattered> {
-        self.0.0.wait_for(Duration::ZERO).map(crate::untyped::result)
+        self.0.0.wait_for(Duration::ZERO).map(retyped)
     }
 
     fn give_up(self: Box<Self>, from_callback: bool) {

@@ -3,14 +3,16 @@
 use crate::arrays::{Array, with_index};
 use crate::cells;
 use crate::convert;
-use crate::errors::{is_complaint, usage};
+use crate::errors::{is_complaint, unless_unfit, usage};
 use crate::layout::Layout;
 use crate::output::Output;
 use crate::pending::Pending;
-use crate::untyped;
-use coscatter::{Element, Index, Item, Options, Stay, Type, World, with_default_floats, with_element};
+use coscatter::{
+    Element, Index, Item, Op, Options, Reading, Stay, Type, World, with_default_floats, with_element,
+};
 use numpy::PyUntypedArrayMethods;
 use pyo3::prelude::*;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 pub(crate) type Argument<'a, 'py> = &'a Bound<'py, PyAny>;
@@ -94,7 +96,7 @@ impl Call<'_, '_> {
         values.check_rows(cells.shape()[0], layout)?;
         let deadline = self.keywords.deadline()?.or(default_deadline);
         if values.is_untyped && cells.numbers().is_empty() {
-            let readings = untyped::readings((layout, world.rank()), self.op, &self.keywords)?;
+            let readings = readings((layout, world.rank()), self.op, &self.keywords)?;
             let _call = coscatter::OneCall::enter();
             return Ok(world
                 .begin_untyped(stay, layout, readings)
@@ -133,6 +135,30 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let _call = coscatter::OneCall::enter();
     let begun = world.begin_scatter(*stay, (&values.item.flat_layout(layout), op), cells, lent, options);
     Ok(begun.map(|open| Pending::new((open, out), values.item, *deadline).watched(call.op.py())))
+}
+
+/// What a scatter of an empty list is if no rank has values, and what it is for each other item that its arguments allow.
+pub(crate) fn readings(
+    (layout, rank): (&coscatter::Layout, usize),
+    op: Argument,
+    keywords: &Keywords,
+) -> PyResult<(Reading, Vec<Reading>)> {
+    fn reading<T: Value>(
+        call: (&coscatter::Layout, Op),
+        item: Item,
+        keywords: &Keywords,
+    ) -> PyResult<Reading> {
+        Ok(Reading::new(call, item, keywords.untimed_options::<T>(item)?))
+    }
+    let (py, op) = (op.py(), convert::op(&op.str()?.to_cow()?)?);
+    Output::<f64>::new(keywords.out, Item::Plain(Type::F64), layout, rank)?;
+    let suits = |item: &Item| item.check(op).is_ok() && !(op.is_bitwise() && item.ty().is_float());
+    let mut items = Vec::from_iter(Item::all().filter(suits));
+    items.sort_by_key(|item| Reverse(item.ty().bytes()));
+    let read = |&item: &Item| with_element!(item.ty(), reading((layout, op), item, keywords));
+    let sound = items.iter().filter_map(|item| unless_unfit(py, read(item)).transpose());
+    let sound = sound.collect::<PyResult<Vec<_>>>()?;
+    Ok((sound.first().copied().map_or_else(|| read(&items[0]), Ok)?, sound))
 }
 
 /// That of located values is a value alone.

@@ -4,6 +4,7 @@ use crate::api::input::{Index, Owner};
 use crate::api::options::Options;
 use crate::api::pending::{Pending, Stay};
 use crate::api::rewritten::Rewriting;
+use crate::api::untyped::{self, Reading};
 use crate::api::world::World;
 use crate::error::Result;
 use crate::os::spare;
@@ -75,6 +76,18 @@ impl World {
     pub fn begin_refusal(&self, stay: Stay, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
         spare::make_room();
         self.begin_call((Call::refusal(why), stay), Layout::blocks(1, 1), deadline, None)
+    }
+
+    /// Begins a scatter without values. See [`Scattered::retyped`](crate::Scattered::retyped) for its result.
+    #[doc(hidden)] // For Python.
+    pub fn begin_untyped(
+        &self,
+        stay: Stay,
+        layout: &Layout,
+        readings: (Reading, Vec<Reading>),
+    ) -> Result<Pending<u32>> {
+        self.expect_scatter(layout, 0);
+        self.begin_call((untyped::scatter(layout, None, readings), stay), layout.clone(), None, None)
     }
 
     pub(crate) fn begin_call<T: Element>(

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use coscatter_base::{BlockId, CheckpointRecord, Collective, Layout, Op, Rank, Round, Stats};
 use coscatter_core::node::{Answer, Call, CheckpointCall, Request, Ticket};
 use coscatter_core::{CheckpointIndex, Extent};
+use coscatter_data::Intent;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, PoisonError};
@@ -127,6 +128,23 @@ impl World {
             self.call(Call::Checkpoint(call), deadline)
         })?;
         self.engine.requests.gathered(answer)
+    }
+
+    /// A checkpoint without items. They are doubles if no rank has any.
+    #[doc(hidden)] // For Python.
+    pub fn checkpoint_untyped(
+        &self,
+        tag: u64,
+        rounds: Vec<Round>,
+        deadline: Option<Duration>,
+    ) -> Result<Stats> {
+        self.engine.requests.expect_values(&self.job_config, 0);
+        let call = Call::Deferred(Box::new(move |intent| {
+            let item_bytes =
+                if let Some(Intent::Checkpoint(theirs)) = intent { theirs.item_bytes } else { 8 };
+            Call::Checkpoint(CheckpointCall { tag, rounds, item_bytes, items: Box::new([]) })
+        }));
+        self.engine.requests.gathered(self.call(call, deadline)?)
     }
 
     /// Whether the job wants a checkpoint now, because a host is to be drained. Collective.

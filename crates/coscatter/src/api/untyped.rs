@@ -2,18 +2,12 @@
 
 use crate::api::item::Item;
 use crate::api::options::Options;
-use crate::api::pending::{Pending, Stay};
-use crate::api::world::World;
-use crate::error::Result;
 use crate::with_element;
-use coscatter_base::{
-    Cells, Gathering, Input, Layout, Op, Round, Spec, Stats, Type, Values, ValuesMut, Writes,
-};
-use coscatter_core::node::{Call, CheckpointCall};
+use coscatter_base::{Cells, Gathering, Input, Layout, Op, Spec, Type, Values, ValuesMut, Writes};
+use coscatter_core::node::Call;
 use coscatter_data::combine::Element;
 use coscatter_data::{Intent, Pattern};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 fn no_values<T: Element>() -> Values<'static> {
     T::values(&[])
@@ -126,35 +120,5 @@ impl Gathering for Retyped {
         }
         let (cells, _, output) = self.0.parts();
         (cells, with_element!(self.1, no_values()), with_element!(self.1, start_of(output)))
-    }
-}
-
-#[doc(hidden)] // For Python.
-impl World {
-    /// Begins a scatter without values. See [`Scattered::retyped`](crate::Scattered::retyped) for its result.
-    pub fn begin_untyped(
-        &self,
-        stay: Stay,
-        layout: &Layout,
-        readings: (Reading, Vec<Reading>),
-    ) -> Result<Pending<u32>> {
-        self.expect_scatter(layout, 0);
-        self.begin_call((scatter(layout, None, readings), stay), layout.clone(), None, None)
-    }
-
-    /// A checkpoint without items. They are doubles if no rank has any.
-    pub fn checkpoint_untyped(
-        &self,
-        tag: u64,
-        rounds: Vec<Round>,
-        deadline: Option<Duration>,
-    ) -> Result<Stats> {
-        self.engine.requests.expect_values(&self.job_config, 0);
-        let call = Call::Deferred(Box::new(move |intent| {
-            let item_bytes =
-                if let Some(Intent::Checkpoint(theirs)) = intent { theirs.item_bytes } else { 8 };
-            Call::Checkpoint(CheckpointCall { tag, rounds, item_bytes, items: Box::new([]) })
-        }));
-        self.engine.requests.gathered(self.call(call, deadline)?)
     }
 }
