@@ -1,15 +1,23 @@
-# Open: a successor that cannot fetch its blocks keeps its rank
+# A job waited for a host that was lost while a move's successors fetched from it
 
 **Found by** the simulator's `--fault-mix moves`, once it dealt the loss of a host during a drain or a return.
 
-**How it shows.** The new ranks join. The host with the other copies of their blocks is lost before they have fetched those. No spare takes that host over, since no holder answers.
-Nothing is lost, and the drain does not report success. But without the move the takeover would have gone ahead.
+**How it showed.** The new ranks joined. The host with the other copies of their blocks was lost before they had fetched those. No spare took that host over, since no holder answered.
+Nothing was lost. But without the move the takeover would have gone ahead.
 
-**Cause.** The blocks are still in the old ranks' stores, whose launcher waits. It starts a rank again only if the successor has not joined.
+**Cause.** A move gave up one of a block's two holders before it had another. The old store still had the block, but was no longer the epoch's.
 
-**Why it stays.** The old store is no longer the epoch's. Where the two hosts have most voters, an epoch without either is refused as *stores missing*. Elsewhere the old launcher could take the rank back,
-but only the leader knows that a holder is lacking, and a launcher needs the word of all voters. Neither was tried. The whole cure is to fetch before the old process is shut out.
+**Fix.** The leader's poll has a *deputy* on a third host fetch those blocks first (`vacancies/deputies.rs`, `blocks/third_copies.rs`). In the next epoch they are extra replicas, which takeovers and repairs already use.
+Rounds go on while a returning host loads its program, so the deputy fetches each new block too. At the roll call with the successors it casts no further yes, and answers only once it has all that has committed.
 
-**What to do.** Bring the lost host back with its disk. The simulator does that when the machine has the last copy of a block among the job's ranks.
+| not chosen | why |
+|---|---|
+| The old launcher takes the ranks back. | Of three hosts, that leaves no quorum of the epoch's stores. |
+| The successor fetches before it shuts out its predecessor. | Channels go by rank, so it would need a second way to move blocks. |
+| A return holds the job's calls, as a drain does. | A returning host whose program never joins would hold them for good. |
 
-**Test.** `known_issue_a_rank_is_not_taken_back_when_its_successor_has_joined_and_cannot_fetch_its_blocks`.
+**Tests.** `a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it` and its neighbours in `scenarios/recovery/leases/losses.rs`, and
+`test_a_host_is_taken_over_that_is_lost_before_the_ranks_of_a_drain_have_their_blocks`. `--fault-mix moves` no longer brings a lost host back.
+
+**Cost.** A drain or a return fetches the moved blocks twice, and rounds wait for both. A deputy needs room for one more rank's blocks. Without it, the move goes on as it used to, with a warning, and a round of that moment can fail as *disk*.
+A return can fail one more round as *unreachable*.

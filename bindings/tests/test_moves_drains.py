@@ -2,11 +2,12 @@
 
 import contextlib
 import os
+import resource
 import signal
 import time
 
 import pytest
-from machines import Machines
+from machines import Machines, family
 
 TIMEOUT = {"COSCATTER_TIMEOUT": "5s"}
 
@@ -169,4 +170,22 @@ def test_a_drained_host_takes_its_ranks_back_if_the_spare_is_lost_before_it_has_
     job.hear(drain, "two other disks")
     job.kill("s0")
     assert job.goes_on().count("m1") == 2 and job.commands[drain].poll() is None
+    job.finish()
+
+
+@pytest.mark.parametrize("lost", ["m0", "m2"])
+def test_a_host_is_taken_over_that_is_lost_before_the_ranks_of_a_drain_have_their_blocks(job, lost):
+    job.environment["ITEMS"] = "2000000"
+    job.start([2] * 3)
+    job.wrapper = ["prlimit", f"--fsize={8 << 20}:"]
+    job.spare("s0")
+    job.wrapper = []
+    drain = job.drain("m1")
+    job.hear(drain, "two other disks")
+    job.spare("s1")
+    job.kill(lost)
+    for pid in family(job.commands["s0"].pid):
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE))
+    job.hear("s1", "taking over")
+    assert job.code(drain) == 0
     job.finish()

@@ -312,6 +312,10 @@ impl Control {
     }
 
     fn cast(&mut self, yes: Yes) {
+        // The next epoch could begin before this rank has third copies of the round.
+        if self.is_needed_as_deputy() {
+            return;
+        }
         let Some(coordinator) = self.serving() else { return };
         coordinator.vote_yes(yes);
         self.last_yes = Some(coordinator.round());

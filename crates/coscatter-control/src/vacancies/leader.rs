@@ -23,7 +23,7 @@ impl Vacancies {
         for taken in offer.taken.iter().take(MAX_MOVES) {
             let is_due = self.grants.get(&taken.id).is_none_or(|it| now >= it.at + GRANT_LIFE);
             if is_due && taken.is_open(roster) && !self.polls.contains_key(&taken.id) {
-                self.begin_poll(now, coordinator, offer, (taken.clone(), true));
+                self.begin_poll(mail, coordinator, offer, (taken.clone(), true));
             }
         }
         for poll in self.polls.values_mut().filter(|it| it.of.involves(offer.taker)) {
@@ -50,7 +50,7 @@ impl Vacancies {
                 Ok(planned) => planned,
                 Err(verdict) => return verdict,
             };
-            let poll = self.begin_poll(now, coordinator, offer, (planned, false));
+            let poll = self.begin_poll(mail, coordinator, offer, (planned, false));
             if settings.has(Bug::HastyGrant) {
                 poll.unheld.clear();
             }
@@ -85,14 +85,14 @@ impl Vacancies {
 
     fn begin_poll(
         &mut self,
-        now: Time,
+        mail: &Mail,
         coordinator: &Coordinator,
         offer: &Offer,
         what: (Move, bool),
     ) -> &mut Poll {
         self.polled += 1;
         let gap = offer.gap(coordinator.roster.topology().size());
-        let poll = Poll::new((now, coordinator), what, self.polled, gap, self.leases.ranks(now));
+        let poll = Poll::new((mail, coordinator), what, self.polled, gap, self.leases.ranks(mail.now));
         self.polls.entry(poll.of.id).or_insert(poll)
     }
 

@@ -5,13 +5,15 @@
 //! It then polls:
 //!
 //! 1. the *holders*, until each block that the job keeps is on the disk of a rank that has answered;
-//! 2. the voters, once all takers have been heard again, until most have recorded a lease for the move. Those that any move
+//! 2. for a drain or a return, the *deputies*, until they have third copies;
+//! 3. the voters, once all takers have been heard again, until most have recorded a lease for the move. Those that any move
 //!    replaces do not count.
 //!
 //! The takers then start the ranks, which to the job is a restart. They renew the lease by the same poll until those have
 //! joined, all in one epoch. If one of them can't, all end their ranks. Leases are in memory only, since no answer depends
 //! on them: they keep a move from shutting out the last copy of a block.
 
+mod deputies;
 mod drains;
 mod heirs;
 mod holder;
@@ -63,6 +65,7 @@ struct Grant {
 pub(crate) struct Vacancies {
     pub doubt: seeds::Doubt,
     pub heirs: heirs::Heirs,
+    pub deputy: deputies::Deputy,
     holder: Holder,
     leases: Leases,
     drains: Drains,
@@ -297,7 +300,7 @@ impl Vacancies {
 
     /// Ends the moves that are over in a new epoch, and gives the processes that they have replaced.
     pub fn begin_epoch(&mut self, roster: &Roster) -> Vec<MemberInfo> {
-        (self.polls, self.takers, self.unheld, self.holder.asked_at) = Default::default();
+        (self.polls, self.takers, self.unheld, self.holder.asked_at, self.deputy) = Default::default();
         self.grants.retain(|_, grant| grant.of.is_open(roster));
         self.leases.begin_epoch(roster)
     }
@@ -329,6 +332,19 @@ impl Vacancies {
                     poll.hear_holder(mail, coordinator, from, &owners);
                 }
             }
+            (Message::Appoint(epoch, owners), Some(coordinator)) if epoch == coordinator.epoch() => {
+                let topology = coordinator.roster.topology();
+                let is_third =
+                    |&it: &Rank| it.index() < topology.size() && topology.holders(it).all(|it| it != mail.me);
+                if self.deputy.appoint(owners.into_iter().filter(is_third), mail.now + lease_time(settings)) {
+                    mail.offer(from, Topic::Vacancies, &(id, number, Message::Copied));
+                }
+            }
+            (Message::Copied, Some(coordinator)) => {
+                if let Some(poll) = self.standing_poll(mail, (settings, coordinator), id, number) {
+                    poll.hear_deputy(mail, coordinator, from);
+                }
+            }
             (Message::Request(asked, holders, is_renewal), Some(coordinator)) if coordinator.keeps_log() => {
                 let (roster, span) = (&coordinator.roster, [mail.now, mail.now + lease_time(settings)]);
                 self.release_dead_takers(mail, settings, roster);
@@ -351,7 +367,15 @@ impl Vacancies {
                 }
             }
             // This rank has restarted, or is no voter any more.
-            (Message::Holds(_) | Message::Request(..) | Message::Recorded | Message::Ping, _) => {}
+            (
+                Message::Holds(_)
+                | Message::Request(..)
+                | Message::Recorded
+                | Message::Ping
+                | Message::Appoint(..)
+                | Message::Copied,
+                _,
+            ) => {}
             (Message::Hail | Message::Here | Message::Petition(_), _) => {
                 return Err(Malformed("a post on a channel"));
             }

@@ -1,9 +1,10 @@
 //! The leader's attempt to get or to renew one lease.
 
+use super::deputies;
 use super::holder::Question;
 use super::offer::Move;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{MemberInfo, Rank, Time};
+use coscatter_base::{EpochId, MemberInfo, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,9 @@ pub(super) struct Petition {
 pub(super) enum Message {
     Ask(Question),
     Holds(Vec<Rank>),
+    /// To a deputy: the owners of whose blocks it is to keep third copies.
+    Appoint(EpochId, Vec<Rank>),
+    Copied,
     /// The move, ranks that together have all blocks, and whether it is a renewal.
     Request(Move, BTreeSet<Rank>, bool),
     Recorded,
@@ -61,6 +65,8 @@ pub(super) struct Poll {
     pub unheard: BTreeSet<u64>,
     /// The owners whose blocks nobody has vouched for, each with those who could.
     pub unheld: BTreeMap<Rank, Vec<Rank>>,
+    /// The deputies that have not said that they have their copies, each with its owners.
+    uncopied: BTreeMap<Rank, Vec<Rank>>,
     leaving: BTreeSet<Rank>,
     pub holders: BTreeSet<Rank>,
     votes: BTreeSet<Rank>,
@@ -72,14 +78,14 @@ pub(super) struct Poll {
 impl Poll {
     /// Neither the move's ranks nor those that are `leased` count as holders.
     pub fn new(
-        (now, coordinator): (Time, &Coordinator),
+        (mail, coordinator): (&Mail, &Coordinator),
         (of, is_renewal): (Move, bool),
         number: u64,
         gap: Duration,
         mut leased: BTreeSet<Rank>,
     ) -> Poll {
         leased.extend(of.ranks());
-        let topology = coordinator.roster.topology();
+        let (now, topology) = (mail.now, coordinator.roster.topology());
         let holders = |owner: Rank| {
             let extra =
                 coordinator.epoch_config.extra_replicas.iter().filter(|it| it.0 == owner).map(|it| it.1);
@@ -88,6 +94,7 @@ impl Poll {
         Poll {
             unheard: of.seats.iter().map(|it| it.taker).collect(),
             unheld: topology.ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
+            uncopied: deputies::choose(mail, coordinator, &of, &leased),
             of,
             number,
             began: now,
@@ -137,6 +144,12 @@ impl Poll {
         }
     }
 
+    pub fn hear_deputy(&mut self, mail: &mut Mail, coordinator: &Coordinator, deputy: Rank) {
+        if self.uncopied.remove(&deputy).is_some() && self.uncopied.is_empty() && !self.is_renewal {
+            self.send(mail, coordinator);
+        }
+    }
+
     /// True once most voters have recorded the lease, not counting those that it replaces, or that are `leased`.
     pub fn hear_voter(&mut self, coordinator: &Coordinator, voter: Rank, mut leased: BTreeSet<Rank>) -> bool {
         let voters = coordinator.roster.topology().voters();
@@ -148,7 +161,10 @@ impl Poll {
 
     /// Whether it is the voters' turn, and this one has not voted.
     pub fn awaits(&self, voter: Rank) -> bool {
-        self.unheld.is_empty() && self.unheard.is_empty() && !self.votes.contains(&voter)
+        self.unheld.is_empty()
+            && (self.uncopied.is_empty() || self.is_renewal)
+            && self.unheard.is_empty()
+            && !self.votes.contains(&voter)
     }
 
     fn send(&mut self, mail: &mut Mail, coordinator: &Coordinator) {
@@ -156,6 +172,9 @@ impl Poll {
         let mut send =
             |to, message: Message| mail.offer(to, Topic::Vacancies, &(self.of.id, self.number, message));
         self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
+        for (&deputy, owners) in self.uncopied.iter().filter(|_| self.unheld.is_empty()) {
+            send(deputy, Message::Appoint(coordinator.epoch(), owners.clone()));
+        }
         for (voter, _) in coordinator.epoch_config.epoch.voters.iter().filter(|it| self.awaits(it.0)) {
             send(*voter, Message::Request(self.of.clone(), self.holders.clone(), self.is_renewal));
         }

@@ -55,7 +55,12 @@ impl Vacancies {
             Message::Petition(petition) => (!has_joined
                 && self.hear_petition((now, settings), directory, petition))
             .then_some(Message::Recorded),
-            Message::Holds(_) | Message::Request(..) | Message::Recorded | Message::Ping => return false,
+            Message::Holds(_)
+            | Message::Request(..)
+            | Message::Recorded
+            | Message::Ping
+            | Message::Appoint(..)
+            | Message::Copied => return false,
         };
         answer.into_iter().for_each(|it| directory.post_poll(from, encode(&(id, number, it))));
         true

@@ -44,6 +44,7 @@ impl Results {
     pub(super) fn give_room(&mut self) {
         // Without their room a rank may never catch up, and so nobody may ever hear whether a block is lost.
         self.block_store.release_withheld(self.has_lost_any());
+        self.third_copies.give_room();
         self.trim();
         self.shed_strays();
     }
@@ -53,7 +54,7 @@ impl Results {
         self.block_store.disk.extend(is_stored.then_some(DiskRequest::Trim));
     }
 
-    fn shed_strays(&mut self) {
+    pub(super) fn shed_strays(&mut self) {
         self.extra_replicas.needs_room = true;
         if self.strays().next().is_some() {
             self.extra_replicas.wake_at.get_or_insert(Time::ZERO);
@@ -77,7 +78,10 @@ impl Results {
         let holders = self.holders.as_ref().filter(|_| self.extra_replicas.needs_room);
         let is_stray =
             move |id: &BlockId| holders.is_some_and(|it| !it.must_hold(self.settings.rank, id.owner));
-        self.block_store.stored().filter(is_stray).filter(|&id| self.commit_state.keeps(id))
+        self.block_store
+            .stored()
+            .filter(is_stray)
+            .filter(|&id| self.commit_state.keeps(id) && !self.is_third_copy(id))
     }
 
     /// The disk has refused a block, and the others of its host may have files on it that can go.
@@ -131,7 +135,10 @@ impl Results {
         poll.get_mut().unanswered.retain(|&holder| holder != from);
         poll.get_mut().is_held &= is_held;
         if poll.get().unanswered.is_empty() && poll.remove().is_held {
-            if self.extra_replicas.needs_room && !holders.must_hold(self.settings.rank, id.owner) {
+            if self.extra_replicas.needs_room
+                && !holders.must_hold(self.settings.rank, id.owner)
+                && !self.is_third_copy(id)
+            {
                 self.block_store.remove_stored(id);
             }
             self.drop_annexed(|it| it == id);

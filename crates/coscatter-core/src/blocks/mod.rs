@@ -20,6 +20,7 @@ mod rewrite;
 mod shortage;
 #[cfg(test)]
 mod tests;
+mod third_copies;
 
 pub(crate) use block_store::BlockStore;
 pub use block_store::Label;
@@ -53,6 +54,7 @@ use shortage::Shortage;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use third_copies::ThirdCopies;
 
 pub(crate) struct Results {
     settings: Settings,
@@ -68,6 +70,7 @@ pub(crate) struct Results {
     checkpoints: Box<Checkpoints>,
     shortage: Shortage,
     extra_replicas: ExtraReplicas,
+    third_copies: Box<ThirdCopies>,
     durability_check: DurabilityCheck,
     rereading: Box<Rereading>,
     /// This rank has caught up only once its files have been read since then.
@@ -97,6 +100,7 @@ impl Results {
             checkpoints: Checkpoints::new(settings),
             shortage: Shortage::default(),
             extra_replicas: ExtraReplicas::default(),
+            third_copies: Box::default(),
             durability_check: DurabilityCheck::default(),
             rereading: Box::default(),
             sound_since: Time::ZERO,
@@ -124,6 +128,7 @@ impl Results {
         self.extra_replicas.restart(mail.now, std::mem::take(&mut self.block_store.annexed));
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.commit_state) = (Some(holders), commit_state);
+        self.end_third_copies();
         self.restart_checkpoints(mail);
         self.mend(mail);
     }
@@ -229,9 +234,10 @@ impl Results {
             && self.checkpoints.is_done(&self.block_store)
     }
 
-    /// How many blocks are on their way to this rank's disk.
+    /// How many blocks are on their way to this rank's disk, but for third copies.
     fn wanted(&self) -> usize {
         self.repair.wanted(&self.block_store) + self.checkpoints.wanted(&self.block_store)
+            - self.third_copies_wanted()
     }
 
     fn lost(&self) -> usize {

@@ -46,6 +46,8 @@ pub(super) struct Repair {
     /// This rank and its primaries, and the job's size. A bare job has none.
     owners: Vec<Rank>,
     size: usize,
+    /// How many blocks the memory bound has room for, on their way to the disk.
+    room: usize,
     /// This rank's surplus blocks that callers wait for.
     opened: BTreeSet<BlockId>,
     pub is_in_round: bool,
@@ -129,8 +131,15 @@ impl Repair {
             (self.me, self.size) = (me, topology.size());
             self.owners = topology.primaries(me).into_iter().chain([me]).collect();
         }
+        self.room = (self.owners.len() + 1).min(MOST_IN_TRANSIT);
         self.reconcile(commit_state, block_store);
         self.rouse(|id| !is_put_off || block_store.is_sound(id));
+    }
+
+    /// Changes whose blocks this rank should hold, within an epoch.
+    pub fn set_owners(&mut self, owners: Vec<Rank>) {
+        self.lost.retain(|id| owners.contains(&Rank(id.owner.0 % self.size as u32)));
+        self.owners = owners;
     }
 
     /// The blocks that this rank lacks on its disk or in its memory, and may yet get.
@@ -364,7 +373,7 @@ impl Repair {
         }
         // A rank that is in no round has 6 blocks of the bound to spare, and 2 for each primary. Besides these, it may
         // be sending a batch to each primary and to its partner, and have one block cached for reads.
-        let room = if self.is_in_round { 1 } else { (self.owners.len() + 1).min(MOST_IN_TRANSIT) };
+        let room = if self.is_in_round { 1 } else { self.room };
         let moving = self.fetching.len() + self.sealing.len();
         if moving >= room || self.fetching.contains_key(&holder) {
             return false;

@@ -28,6 +28,14 @@ impl Node {
         })
     }
 
+    pub(super) fn serve_as_deputy(&mut self) {
+        if self.untold_epoch.is_none() {
+            let owners = self.control.deputy_for(self.mail.now);
+            let has_copied = self.results.keep_third_copies(&mut self.mail, owners);
+            has_copied.into_iter().for_each(|round| self.control.note_third_copies(round));
+        }
+    }
+
     pub(super) fn vacancy_message(&mut self, from: Rank, body: &[u8]) -> Result<(), Malformed> {
         let is_settled = is_settled(&self.results, self.control.rereads_since());
         let result = self.control.vacancy_message(&mut self.mail, (from, body), is_settled);

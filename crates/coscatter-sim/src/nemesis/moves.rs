@@ -1,11 +1,11 @@
 //! Moves that are called off, fail, overlap, or are followed by a host's return. Every machine has a launcher, and nobody
-//! steps in, unless a lost machine has the last copy of a block.
+//! steps in.
 //!
 //! Invariant: each story ends, with commits, and with no lost block. No launcher is granted ranks without a cause, nor
 //! unless most voters stay: those that no launcher is replacing, and that were not lost before it asked.
 
 use super::drain::Drain;
-use super::launcher::{Launcher, Mishap, Voters, kept_blocks};
+use super::launcher::{Launcher, Mishap, Voters};
 use super::spares::{OFFER_GAP, new_spare};
 use super::{Nemesis, Step};
 use crate::agenda::{Draw, ms};
@@ -176,7 +176,6 @@ impl Nemesis {
         if story.grants() > grants {
             story.check_majority(job)?;
         }
-        story.bring_back_last_holder(job);
         let Some(&act) = story.acts.front() else {
             self.plan(job, Duration::ZERO, Step::Aim);
             return Ok(());
@@ -219,25 +218,6 @@ impl Story {
             self.plot
         );
         Ok(())
-    }
-
-    /// A successor may join, and lose its fellow holder before it has fetched their blocks. No takeover is promised then.
-    fn bring_back_last_holder(&mut self, job: &mut Job) {
-        let is_last = |lost: &mut usize| {
-            let counts = |&pid: &usize| {
-                job.net.ends[pid].machine != *lost
-                    && (job.processes[pid].node.is_some() || job.judge.enrolled.contains(&Some(pid)))
-            };
-            let disks = || (0..job.processes.len()).filter(counts).map(|pid| &job.processes[pid].disk.image);
-            kept_blocks(job).iter().any(|id| !disks().any(|it| it.sealed.contains_key(id)))
-        };
-        if job.agenda.now > self.acted_at + 3 * job.scenario.timeout + ms(20_000)
-            && let Some(machine) = self.lost.take_if(is_last)
-        {
-            job.say(1, || format!("machine {machine} comes back with the last copy of a block"));
-            job.net.machines[machine].is_down = false;
-            self.reboot(job, machine);
-        }
     }
 
     /// True once it is done.

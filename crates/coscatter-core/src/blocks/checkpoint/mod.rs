@@ -103,6 +103,11 @@ impl Results {
         self.end_failed_fetches(mail.now);
     }
 
+    pub(super) fn set_checkpoint_owners(&mut self, owners: Vec<Rank>) {
+        let (repair, mut means) = self.checkpoint_repair();
+        repair.set_owners(&mut means, owners);
+    }
+
     /// The commit state has changed.
     pub(super) fn note_checkpoint(&mut self) {
         self.checkpoints.fetcher.sources.retain(|&id, _| self.commit_state.keeps(id));

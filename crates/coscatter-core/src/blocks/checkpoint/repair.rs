@@ -95,6 +95,18 @@ impl Repair {
         }
     }
 
+    /// Changes whose blocks this rank should hold, within an epoch.
+    pub fn set_owners(&mut self, means: &mut Means, owners: Vec<Rank>) {
+        let size = self.size as u32;
+        let is_due = |id: &BlockId| owners.contains(&Rank(id.owner.0 % size));
+        self.lost.retain(is_due);
+        self.unavailable.retain(|id, _| is_due(id));
+        if self.fetch.as_ref().is_some_and(|fetch| !is_due(&fetch.id)) {
+            self.abandon(means);
+        }
+        self.owners = owners;
+    }
+
     pub fn decided(&mut self, means: &mut Means, checkpoint: Option<&Arc<CheckpointRecord>>) {
         if self.checkpoint.as_ref() != checkpoint {
             self.abandon(means);

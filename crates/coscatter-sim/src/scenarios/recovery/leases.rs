@@ -1,5 +1,7 @@
 //! Moves that overlap each other or the loss of a host, among four hosts of two ranks. Hosts 0 and 2 have three of five voters.
 
+mod losses;
+
 use super::*;
 use crate::nemesis::launcher::{Launcher, Voters};
 use crate::net::Machine;
@@ -210,22 +212,6 @@ fn a_host_that_is_killed_between_two_steps_of_its_return_is_absorbed_in_time() {
     site.await_grants(3, 2);
     site.kill(3);
     assert!(site.commit() < ms(6000));
-}
-
-#[test]
-#[should_panic(expected = "waited a minute for a commit")]
-fn known_issue_a_rank_is_not_taken_back_when_its_successor_has_joined_and_cannot_fetch_its_blocks() {
-    let mut site = Site::new(2);
-    site.replace(2);
-    site.run_again(2, ms(100));
-    site.await_grants(2, 1);
-    site.trial.pass(ms(100));
-    site.launchers[2].run(&mut site.trial.job, &mut site.voters, &mut None).unwrap();
-    while site.machine_of(4) != Some(2) {
-        site.trial.advance().unwrap();
-    }
-    site.unplug(3);
-    site.commit();
 }
 
 #[test]

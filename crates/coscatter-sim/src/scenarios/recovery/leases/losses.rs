@@ -1,0 +1,102 @@
+//! A host is lost while the successors of a drain or a return join, or fetch their blocks.
+
+use super::*;
+use crate::disk::Health;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Drain,
+    Return,
+}
+
+impl Site {
+    /// Moves the ranks of host `moved`, until their successors have just started. Gives the machine of those.
+    fn start_successors(&mut self, kind: Kind, moved: usize) -> usize {
+        let taker = if kind == Kind::Drain {
+            let host = self.trial.job.scenario.host_name(moved);
+            self.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+            self.trial.job.scenario.size() / self.ranks as usize
+        } else {
+            self.replace(moved);
+            self.run_again(moved, ms(0));
+            moved
+        };
+        self.launchers[taker].load_time = Some(ms(300));
+        self.await_grants(taker, 1);
+        self.drain = None;
+        // In a return these commit, after the deputies have said that they have all blocks.
+        for _ in 0..6 {
+            self.trial.pass(ms(50));
+            self.trial.call();
+        }
+        self.launchers[taker].run(&mut self.trial.job, &mut self.voters, &mut None).unwrap();
+        taker
+    }
+
+    fn advance_until(&mut self, is_done: impl Fn(&Site) -> bool) {
+        let end = self.trial.now() + ms(10_000);
+        while !is_done(self) {
+            assert!(self.trial.now() < end);
+            self.trial.advance().unwrap();
+        }
+    }
+
+    fn has_begun(&self, rank: Rank) -> bool {
+        self.trial.job.processes[self.trial.job.newest(rank)].roster.is_some()
+    }
+}
+
+/// Runs `scene` for each host that moves, with the first of its ranks, and each other host.
+fn for_each_pair(kind: Kind, (hosts, ranks): (usize, u32), scene: impl Fn(&dyn Fn() -> Site, Rank, usize)) {
+    for (moved, lost) in (0..hosts * hosts).map(|it| (it / hosts, it % hosts)).filter(|it| it.0 != it.1) {
+        println!("{kind:?} of host {moved} of {hosts}, with {ranks} rank(s) each; host {lost} is lost");
+        let start = || {
+            let mut site = Site::of(hosts, ranks, 3);
+            site.start_successors(kind, moved);
+            site
+        };
+        scene(&start, Rank(ranks * moved as u32), lost);
+    }
+}
+
+#[test]
+fn a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it() {
+    for (kind, shape) in [Kind::Drain, Kind::Return].into_iter().flat_map(|it| [(it, (3, 1)), (it, (4, 2))]) {
+        for_each_pair(kind, shape, |start, rank, lost| {
+            let mut site = start();
+            site.advance_until(|site| site.has_begun(rank));
+            site.unplug(lost);
+            site.commit();
+        });
+    }
+}
+
+#[test]
+fn third_copies_go_after_a_drain_and_after_one_that_is_called_off() {
+    for is_called_off in [false, true] {
+        let mut site = Site::of(3, 1, 1);
+        let owners = |site: &Site| {
+            let disk = &site.trial.job.processes[0].disk;
+            std::collections::BTreeSet::from_iter(disk.blocks().map(|it| it.owner)).len()
+        };
+        let host = site.trial.job.scenario.host_name(2);
+        site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+        site.until("a third copy", |site| owners(site) == 3);
+        if is_called_off {
+            site.kill(3);
+        }
+        site.until("two copies", |site| owners(site) == 2);
+        assert_eq!(site.machine_of(2) == Some(2), is_called_off);
+        site.commit();
+    }
+}
+
+#[test]
+fn a_drain_goes_on_if_a_disk_has_no_room_for_third_copies() {
+    let mut site = Site::of(3, 1, 1);
+    site.trial.job.processes[0].disk.health = Health::Full;
+    let taker = site.start_successors(Kind::Drain, 2);
+    site.until("the drain", |site| site.machine_of(2) == Some(taker) && site.has_begun(Rank(2)));
+    site.trial.job.processes[0].disk.health = Health::Sound;
+    site.commit();
+}
