@@ -110,8 +110,7 @@ def test_a_job_resumes_on_its_spares_though_the_hosts_that_they_replaced_start_t
     job.finish()
 
 
-@pytest.mark.xfail(reason="the absorber refuses the start before the job asks for the ranks that it had")
-def test_known_issue_a_job_resumes_on_all_machines_after_spares_and_an_absorber(job):
+def test_a_job_resumes_on_all_machines_after_spares_and_an_absorber(job):
     job.start([2] * 4, "--absorb")
     job.spare("s0")
     job.spare("s1")

@@ -35,7 +35,7 @@ impl Control {
             Some((epoch, last)) => Order::Leave(epoch, last),
             None => Order::Dismiss(ranks, stop),
         };
-        Some(match step {
+        let order = match step {
             Step::MembershipCheck | Step::Seal if let Some(outsiders) = all.outsiders() => {
                 newcomers::verdict(
                     &self.settings,
@@ -55,7 +55,7 @@ impl Control {
                 if let stores = attempt.inventory.choose(&all, job_config.size)
                     && (all.may_resize() || !stores.is_empty()) =>
             {
-                attempt.unannexed = Some((Box::new(all), attempt.inventory.clone()));
+                attempt.unannexed = Some((Box::new(all.clone()), attempt.inventory.clone()));
                 Order::Annex(stores)
             }
             Step::Annex if attempt.unannexed.is_some() => attempt.after_annexing(&all, id, adopt()),
@@ -63,12 +63,14 @@ impl Control {
                 Ok(epoch_config) => attempt.admit(&all, id, &epoch_config.commit_state, None),
                 Err(stop) => attempt.refuse(&all, stop),
             },
-            Step::Look => self.vacancies.heirs.put_off(now, &all, &roster, *attempt.after_look.take()?),
+            Step::Look => *attempt.after_look.take()?,
             Step::Promise if attempt.handover.is_some() => Order::HandOver,
             Step::Promise => adopt().map_or_else(Order::Abort, Order::Install),
             Step::HandOver => return None,
             Step::Install => Order::Start,
-        })
+        };
+        let last = attempt.after_look.as_deref().unwrap_or(&order);
+        self.vacancies.heirs.put_off(now, (&all, &roster), last, step == Step::Look).or(Some(order))
     }
 }
 

@@ -18,37 +18,48 @@ pub(crate) struct Heirs {
     /// The ranks that the last roll call has found on other stores than they last had.
     pub wanted: Vec<Rank>,
     short_until: Option<Time>,
+    is_expected: bool,
 }
 
 impl Heirs {
-    /// Gives `order` back, unless that stops the job for stores which an heir may yet bring.
-    pub fn put_off(&mut self, now: Time, all: &RecoveryState, roster: &Roster, order: Order) -> Order {
-        let Order::Abort(stop @ (Stop::LogLost { .. } | Stop::StoresMissing { .. })) = &order else {
-            return order;
+    /// The order to wait, if `order` would stop the job for stores which an heir may yet bring.
+    ///
+    /// An absorber's own ranks stop the start once they look beside their stores. So the short wait comes before the job `has_looked`.
+    pub fn put_off(
+        &mut self,
+        now: Time,
+        (all, roster): (&RecoveryState, &Roster),
+        order: &Order,
+        has_looked: bool,
+    ) -> Option<Order> {
+        let Order::Abort(stop @ (Stop::LogLost { .. } | Stop::StoresMissing { .. })) = order else {
+            return None;
         };
-        if now >= self.limit || roster.topology().hosts() < 3 {
-            return order;
+        if roster.topology().hosts() < 3 {
+            return None;
         }
-        let Some(missing) = all.missing_stores(roster.member_infos(), roster.topology().size()) else {
-            return order;
+        let missing = all.missing_stores(roster.member_infos(), roster.topology().size())?;
+        let short = match self.is_expected {
+            true => self.limit,
+            false => self.limit.min(*self.short_until.get_or_insert(now + SHORT_WAIT)),
         };
-        if self.wanted.is_empty() && !all.has_replaced_store(&missing.ranks, roster.member_infos()) {
-            self.short_until = Some(now + SHORT_WAIT);
-        }
-        let patience = self.short_until.map_or(self.limit, |it| it.min(self.limit)).saturating_sub(now);
-        if patience.is_zero() {
-            return order;
+        let whole =
+            if all.has_replaced_store(&missing.ranks, roster.member_infos()) { self.limit } else { short };
+        let until = if has_looked { whole } else { short };
+        if now >= until {
+            return None;
         }
         tracing::warn!(
-            "waiting up to {patience:.0?} for any machine that had taken over {}. If none comes, the job stops: {stop}",
+            "waiting up to {:.0?} for any machine that had taken over {}. If none comes, the job stops: {stop}",
+            whole - now,
             name_ranks(&missing.ranks)
         );
         self.wanted = missing.ranks;
-        Order::Defer(Vec::new(), patience)
+        Some(Order::Defer(Vec::new(), until - now))
     }
 
     /// An heir has been told to start ranks, and its program may take long to load.
     pub fn expect(&mut self) {
-        self.short_until = None;
+        self.is_expected = true;
     }
 }
