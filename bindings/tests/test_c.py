@@ -40,6 +40,10 @@ def test_a_killed_rank_is_named_and_resumes_from_what_committed_last():
     assert launch(3, contract(), "a_killed_rank_resumes", options=["--max-restarts", 1]).count("passed") == 3
 
 
+def test_no_call_is_a_cancellation_point():
+    assert launch(2, build("cc", PROGRAMS / "cancelled.c", options=["-pthread"])).count("passed") == 2
+
+
 def test_the_library_exports_just_what_the_header_declares_and_links_no_mpi(prefix):
     declared = re.findall(r"^\w[\w *]*\b(coscatter_\w+)\(", (prefix / "include/coscatter.h").read_text(), re.M)
     library = prefix / "lib/libcoscatter.so"

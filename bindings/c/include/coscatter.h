@@ -15,6 +15,7 @@
  * - A collective call is made by every rank, in the same order. Bad arguments on one rank fail it on all.
  * - A handle is released by its coscatter_*_free, which takes NULL and is never collective.
  *   Handles may be released in any order, and used from any thread.
+ * - It is no cancellation point, nor are its callbacks: a pthread_cancel takes effect after it.
  * - Ranks and cells count from 0.
  */
 

@@ -3,7 +3,7 @@
 use crate::args::given;
 use coscatter::{Error, Fault, Rank, with_default_floats};
 use std::cell::{Cell, RefCell};
-use std::ffi::c_char;
+use std::ffi::{c_char, c_int};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -161,7 +161,7 @@ pub(crate) fn guard(body: impl FnOnce() -> Result<(), Trouble>) -> Code {
 
 /// Like [`guard`], for a body that runs the caller's code or is run by it, and itself computes with no floats.
 pub(crate) fn guard_in_callers_floats(body: impl FnOnce() -> Result<(), Trouble>) -> Code {
-    let trouble = match catch_unwind(AssertUnwindSafe(body)) {
+    let trouble = match behind_the_wall(body) {
         Ok(Ok(())) => return COSCATTER_OK,
         Ok(Err(trouble)) => trouble,
         Err(panic) => {
@@ -181,7 +181,21 @@ pub(crate) fn guard_in_callers_floats(body: impl FnOnce() -> Result<(), Trouble>
 
 /// Drops a handle behind the wall.
 pub(crate) fn free<T>(handle: Option<Box<T>>) {
-    let _ = catch_unwind(AssertUnwindSafe(|| drop(handle)));
+    let _ = behind_the_wall(|| drop(handle));
+}
+
+/// Catches a panic, and puts off a `pthread_cancel`, whose unwinding through Rust's frames would abort the process.
+fn behind_the_wall<T>(body: impl FnOnce() -> T) -> std::thread::Result<T> {
+    // The crate libc lacks both on Linux.
+    const PTHREAD_CANCEL_DISABLE: c_int = 1;
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
+    }
+    let mut callers = PTHREAD_CANCEL_DISABLE;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &mut callers);
+    let outcome = catch_unwind(AssertUnwindSafe(body));
+    pthread_setcancelstate(callers, &mut 0);
+    outcome
 }
 
 /// This thread's last error in words: what happened, where, and what to do.
