@@ -41,7 +41,7 @@ def test_a_killed_rank_is_named_and_resumes_from_what_committed_last():
 
 
 def test_no_call_is_a_cancellation_point():
-    assert launch(2, build("cc", PROGRAMS / "cancelled.c", options=["-pthread"])).count("passed") == 2
+    assert launch(2, build("cc", PROGRAMS / "cancelled.c", options=("-pthread",))).count("passed") == 2
 
 
 def test_the_library_exports_just_what_the_header_declares_and_links_no_mpi(prefix):
