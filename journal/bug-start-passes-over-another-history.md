@@ -11,8 +11,4 @@
 **Cost.** A new stored job makes one more trip along the tree, unless each rank's folder lies alone. In a shared folder each host then reads every rank's folder once, which was not timed on a network file system.
 The leftovers of another run under the same name must be moved away before a machine that has them is added.
 
-**The fix broke** a resized launch of several cases, whose later ones are new. The first repair let any later world begin. So where the stores were missing, the first case was refused and the second started from nothing. It also missed launches of one rank.
-
-A world may now be new only after its rank has resumed one that had not closed, in the same launch. That shows both that the stores are there and that the last launch got no further.
-`a_resized_loop_begins_a_case_only_after_one_that_was_unfinished` holds that for one rank and for two. One rank under `mpirun` was missed at first, and has `test_a_launch_of_one_rank_begins_a_new_case_after_an_unfinished_one`. A launch that ended exactly between two cases must have its new ones started without `--resize`.
-What stays unseen is a script that went on after a failed case, if only a later case's store is then missing. Nothing records that the later case had begun: `known_issue_a_resized_loop_misses_the_store_of_a_case_that_ran_after_a_failed_one`.
+A resized launch of several cases now stops at its new ones. [Two ways around that](bug-resize-begins-a-later-case.md) gave wrong answers.

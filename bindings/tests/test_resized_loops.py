@@ -1,6 +1,10 @@
-"""A loop of cases that another launcher resizes."""
+"""A resize begins no world, and asks no more of one whose size stays."""
 
 import sys
+
+import pytest
+from machines import Machines
+from tools import launch, run
 
 CASE = """
 import os, sys, coscatter
@@ -13,7 +17,7 @@ if end == "close":
 os._exit(0)"""
 
 
-def test_a_launch_of_one_rank_begins_a_new_case_after_an_unfinished_one(mpi, tmp_path):
+def test_a_launch_of_one_rank_begins_a_new_case_only_without_the_setting(mpi, tmp_path):
     def loop(cases, end, resize):
         script = (
             f'for case in {cases}; do COSCATTER_RESIZE={resize} "$0" -c "$1" "$2" $case {end}; done; true'
@@ -22,4 +26,46 @@ def test_a_launch_of_one_rank_begins_a_new_case_after_an_unfinished_one(mpi, tmp
 
     loop("a", "crash", "no")
     said = loop("a b", "close", "yes")
-    assert "case a keeps 2" in said and "case b keeps 1" in said
+    assert "case a keeps 2" in said and "case b keeps" not in said and "without that setting" in said
+    assert "case b keeps 1" in loop("b", "close", "no")
+
+
+def test_of_two_open_worlds_the_second_does_not_begin_afresh(tmp_path):
+    program = """if True:
+        import os, coscatter
+        worlds = [coscatter.join(world=it, store=f"{os.environ['COSCATTER_STORE']}/{it}") for it in "ab"]
+        for world in worlds:
+            world.scatter(coscatter.Layout.blocks(1, world.size), "sum", [0], [1.0])"""
+    launch(1, sys.executable, "-c", program, options=["--store", tmp_path])
+    run("rm", "-r", tmp_path / "b")
+    said = run(
+        "coscatter",
+        "run",
+        "-n2",
+        "--resize",
+        "--store",
+        tmp_path,
+        sys.executable,
+        "-c",
+        program,
+        succeeds=False,
+    )
+    assert "without that setting" in said
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_the_option_may_stay_in_the_command_of_two_hosts_when_a_disk_is_replaced(tmp_path, is_running):
+    def start_again():
+        job.kill("m0", "m1")
+        for node in 0, 1:
+            job.boot(node)
+
+    with Machines(tmp_path) as job:
+        job.start([2, 2])
+        job.options = ["--resize"]
+        start_again()
+        job.goes_on()
+        job.kill("m1")
+        run("rm", "-r", tmp_path / "m1")
+        job.boot(1) if is_running else start_again()
+        job.finish()

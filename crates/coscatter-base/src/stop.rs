@@ -115,7 +115,8 @@ pub enum Stop {
     /// A job that was to resume on other ranks has found none of its stores.
     #[error(
         "COSCATTER_RESIZE (or --resize) resumes a job, but no machine of this start has a store of it. Check \
-         COSCATTER_STORE (or --store). To begin a new job, start without that setting"
+         COSCATTER_STORE (or --store). If this job or case is new, start without that setting, which those that \
+         have been resized no longer need"
     )]
     NothingToResume,
 }

@@ -801,24 +801,16 @@ fn loop_over(folder: &Path, options: &str, cases: &str, end: &str) -> Ended {
     Job::start(command.args(["sh", "-c", &script]).arg(this_program()).env("END", end)).wait()
 }
 
-/// These are also the stores of a launch that has ended in its first case.
 #[test]
-#[should_panic(expected = "the second case has begun again")]
-fn known_issue_a_resized_loop_misses_the_store_of_a_case_that_ran_after_a_failed_one() {
-    let folder = tempdir().unwrap();
-    loop_over(folder.path(), "-n 1", "a b", "crash");
-    std::fs::remove_dir_all(folder.path().join("b")).unwrap();
-    let ended = loop_over(folder.path(), "-n 2 --resize", "a b", "close");
-    assert_ne!(counts(&ended.stdout), ["2", "1"], "the second case has begun again");
-}
-
-#[test]
-fn a_resized_loop_begins_a_case_only_after_one_that_was_unfinished() {
-    let cases = [(None, &[][..]), (Some("close"), &["2"]), (Some("crash"), &["2", "1"])];
-    for (ranks, (first_end, expected)) in [1, 2].into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+fn a_resized_loop_begins_no_case_whose_store_is_missing_until_it_is_started_without_the_option() {
+    for ranks in [1, 2] {
         let folder = tempdir().unwrap();
-        first_end.into_iter().for_each(|end| _ = loop_over(folder.path(), "-n 3", "a", end));
+        loop_over(folder.path(), "-n 3", "a b", "crash");
+        std::fs::remove_dir_all(folder.path().join("b")).unwrap();
         let ended = loop_over(folder.path(), &format!("-n {ranks} --resize"), "a b", "close");
-        assert_eq!(counts(&ended.stdout), expected, "{ranks} rank(s) after {first_end:?}: {ended:?}");
+        assert_eq!(counts(&ended.stdout), ["2"], "{ended:?}");
+        assert!(ended.stderr.contains("start without that setting"), "{ended:?}");
+        let ended = loop_over(folder.path(), &format!("-n {ranks}"), "a b", "close");
+        assert_eq!(counts(&ended.stdout), ["3", "1"], "{ended:?}");
     }
 }

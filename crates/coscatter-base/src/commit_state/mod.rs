@@ -167,11 +167,6 @@ impl CommitState {
         self.closes.last() == Some(&self.decided)
     }
 
-    /// Whether the job has closed, and has committed nothing since.
-    pub fn has_closed_since_last_commit(&self) -> bool {
-        self.closes.last() > Some(&self.last_commit())
-    }
-
     /// Whether `round` is older than all that are kept. It may still be [pinned](Self::pinned).
     pub fn has_expired(&self, round: Round) -> bool {
         round <= self.expired

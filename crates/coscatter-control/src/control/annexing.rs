@@ -62,9 +62,8 @@ impl Attempt {
 }
 
 impl Control {
-    /// Lets the job resume with another number of ranks. It must then resume, unless it `may_begin`.
-    pub fn allow_resize(&mut self, may_begin: bool) {
-        self.may_begin = may_begin;
+    /// Lets the job resume with another number of ranks. It must then resume.
+    pub fn allow_resize(&mut self) {
         self.directory.may_resize = self.settings.job_config.durability == Durability::Stored;
     }
 

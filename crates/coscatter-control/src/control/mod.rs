@@ -109,7 +109,6 @@ pub struct Control {
     /// That of the last epoch which this store has saved.
     custody: Box<Custody>,
     declared: Vec<LostStores>,
-    may_begin: bool,
     names_store: bool,
     /// The last ballot heard, and its attempt while that is under way.
     ballot: Ballot,
@@ -186,7 +185,6 @@ impl Control {
             },
             successors: members.map(|it| it.successors).unwrap_or_default(),
             declared: Vec::new(),
-            may_begin: false,
             names_store: false,
             ballot: Ballot::default(),
             attempt: None,

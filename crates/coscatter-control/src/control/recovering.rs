@@ -249,7 +249,6 @@ impl Control {
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
             .resizing(self.directory.may_resize)
-            .beginning(self.may_begin)
             .declaring(self.declared.clone())
             .expecting(&self.successors)
             .answering(&self.tenure, &self.custody.given_up)

@@ -228,7 +228,7 @@ impl Job {
         };
         let mut node = Box::new(Node::new(settings, boot));
         if self.may_resize {
-            node.allow_resize(false);
+            node.allow_resize();
         }
         self.declarations(&disk.image).into_iter().for_each(|stores| node.declare_lost(stores));
         if !disk.beside.borrow().is_empty() {

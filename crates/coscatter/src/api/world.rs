@@ -55,7 +55,6 @@ pub struct StartedJoin {
     settings: coscatter_base::Settings,
     engine: Running,
     reservation: Option<Arc<CloseOnFork>>,
-    has_resumed: Option<Arc<crate::os::notes::Note>>,
     relay: tracing::Dispatch,
     called: Instant,
 }
@@ -127,7 +126,6 @@ impl World {
             settings,
             engine,
             reservation: joining.reservation,
-            has_resumed: joining.has_resumed,
             relay: logs.subscriber(),
             called,
         })
@@ -137,7 +135,7 @@ impl World {
     #[doc(hidden)]
     #[inline(never)]
     pub fn finish_join(config: &Config, started: StartedJoin) -> Result<World> {
-        let StartedJoin { settings, engine, reservation, has_resumed, relay, called } = started;
+        let StartedJoin { settings, engine, reservation, relay, called } = started;
         let _logs = Logs::enter_again(relay);
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.requests.joined_within(patience, config.join_timeout)?
@@ -150,13 +148,6 @@ impl World {
             let problem = "is not set, and ranks of an earlier run in this launch are still there; \
                            to restart a rank into their job, give all ranks COSCATTER_STORE, or a key and COSCATTER_DURABILITY=bare";
             return Err(Error::bad_setting("COSCATTER_KEY", problem));
-        }
-        if let Some(note) = has_resumed
-            && restarted
-            && !engine.requests.commit_state()?.has_closed_since_last_commit()
-        {
-            // Without the note, a later world that is new is refused.
-            _ = note.create();
         }
         let world = World {
             engine,

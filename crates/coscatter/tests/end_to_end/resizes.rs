@@ -150,11 +150,13 @@ fn a_start_without_leave_without_most_voters_or_without_a_block_stops_and_change
 }
 
 #[test]
-fn neither_half_of_a_job_goes_on_when_it_is_filled_up_with_empty_stores() {
+fn neither_half_of_a_job_resizes_and_only_the_first_goes_on_when_it_is_filled_up_with_empty_stores() {
     let machines = machines_after("aabb");
-    for places in ["aaxx", "yybb", "a", "bb"] {
+    for places in ["aaxxx", "yybb", "a", "bb"] {
         assert_eq!(machines.refusal(places, true), Stop::NoMajority { found: 2, voters: 4 });
     }
+    machines.run("aaxx", true, |world| step(world, 1));
+    assert_eq!(machines.refusal("yybb", true), Stop::NoMajority { found: 2, voters: 4 });
 }
 
 #[test]
@@ -372,7 +374,7 @@ fn a_rank_that_has_lost_its_state_catches_up_though_its_blocks_are_from_before_a
 }
 
 #[test]
-fn a_later_world_of_a_resized_launch_may_be_a_new_one() {
+fn a_later_world_of_a_resized_launch_begins_only_without_the_setting() {
     let machines = Machines(tempdir().unwrap());
     let crashed = each(machines.configs("abc", false), |config| {
         let world = World::join(config).unwrap();
@@ -380,9 +382,13 @@ fn a_later_world_of_a_resized_launch_may_be_a_new_one() {
         world
     });
     drop(crashed);
+    let refused = std::sync::Barrier::new(2);
     each(machines.configs("ab", true), |mut config| {
         World::join(config.clone()).unwrap().close().unwrap();
         (config.world, config.store) = (Some("next".into()), config.store.map(|it| it.join("next")));
+        assert!(matches!(World::join(config.clone()), Err(Error::Stopped(Stop::NothingToResume))));
+        (config.resize, config.restarts) = (false, 1);
+        refused.wait();
         let world = World::join(config).unwrap();
         step(&world, 0);
         world.close().unwrap();

@@ -162,8 +162,6 @@ impl Memory {
 enum Permission {
     /// `COSCATTER_RESIZE`.
     Resize,
-    /// The same, once the launch has resumed an unfinished world. A later one need not have anything to resume.
-    Begin,
     /// `COSCATTER_LOST`.
     DoWithout(LostStores),
 }

@@ -13,12 +13,6 @@ impl RecoveryState {
         self
     }
 
-    /// The recovery state of a rank that may begin a new job though it may resize, or not.
-    pub fn beginning(mut self, may_begin: bool) -> RecoveryState {
-        self.permissions.extend(may_begin.then_some(Permission::Begin));
-        self
-    }
-
     /// The recovery state of the annexed `store`, which is counted as the rank `stand_in`, beyond the job's size.
     pub fn annexed(self, stand_in: Rank, store: u64) -> RecoveryState {
         RecoveryState { annexed: vec![(stand_in, store)], ..self }
@@ -69,16 +63,19 @@ impl RecoveryState {
         let (all, holders) =
             regrouped.as_deref().map_or((self, member_infos), |(all, holders)| (all, holders));
         let Some((old, branch)) = all.choose() else {
-            return match self.may_resize() && !self.permissions.contains(&Permission::Begin) {
+            return match self.may_resize() {
                 true => Err(Stop::NothingToResume),
                 false => all.adopt_in_place(job_config, holders, next, trusting),
             };
         };
-        if old.size != next.size && !self.may_resize() {
+        let is_resized = old.size != next.size;
+        if is_resized && !self.may_resize() {
             return Err(Stop::OtherSize { stored: old.size, size: next.size });
         }
         let adopted = all.adopt_in_place(job_config, holders, next, trusting);
-        if self.may_resize() && matches!(adopted, Ok(_) | Err(Stop::LogLost { .. })) {
+        let goes_on_unasked =
+            || !is_resized && adopted.is_ok() && all.demand_quorums(old, &branch.memory, holders).is_ok();
+        if self.may_resize() && !goes_on_unasked() && matches!(adopted, Ok(_) | Err(Stop::LogLost { .. })) {
             all.demand_majorities(old, &branch.memory, holders)?;
         }
         let mut adopted = adopted?;

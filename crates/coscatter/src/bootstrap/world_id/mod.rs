@@ -13,7 +13,6 @@ use crate::bootstrap::config::{Config, is_broadcast_copy};
 use crate::bootstrap::launchers::{Script, change, lasting_name, launched_process};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
-use crate::os::notes::Note;
 use crate::store::{Applicant, Attempt};
 use coscatter_base::WorldId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,9 +43,6 @@ pub(crate) struct Joining {
     pub id: WorldId,
     /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
     pub is_one_of_several: bool,
-    /// In a launch that resizes, this exists once the rank has resumed a job that had not closed. The last launch ended
-    /// there, so the worlds that follow may be new.
-    pub has_resumed: Option<Arc<Note>>,
     /// See [`LaunchCommand::digest`](coscatter_base::LaunchCommand::digest).
     pub command: Option<u64>,
     pub applicant: Applicant,
@@ -64,7 +60,6 @@ impl Joining {
         let ([as_called, name], ranks) = (names(config, script.as_ref()), (config.rank, config.size));
         let in_store = (as_called, count((ranks, &config.store), as_called, config.restarts).count);
         let mut joining = Joining { applicant: applicant(config, name), in_store, ..Joining::default() };
-        joining.has_resumed = note_of_resuming(config, script.as_ref()).map(Arc::new);
         let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
             return Ok(joining);
         };
@@ -130,22 +125,6 @@ fn applicant(config: &Config, name: u64) -> Applicant {
         has_own_folder: config.launchers_folder().is_some(),
         has_lease: false,
     }
-}
-
-/// See [`Joining::has_resumed`]. The worlds of a process that runs alone, as in a notebook, are of no one launch.
-#[inline(never)] // As for `Joining::begin`.
-fn note_of_resuming(config: &Config, script: Option<&Script>) -> Option<Note> {
-    (config.resize && (config.size > 1 || config.enclosing.is_launched)).then(|| {
-        let key = config
-            .key
-            .as_ref()
-            .filter(|_| config.start.is_none() && !config.is_introduced && config.size > 1);
-        let launch = key.map(|it| it.tag(&[b"resumed"]));
-        // A launch of one rank has no id by which to find its script.
-        let launched = (config.size == 1).then(launched_process).flatten();
-        let notes = launched.map_or_else(|| used::own_notes(script), |pid| used::notes_of(&pid));
-        notes.note(digest((launch, config.rank, config.size, config.restarts)))
-    })
 }
 
 fn used_name(how: &str) -> Error {

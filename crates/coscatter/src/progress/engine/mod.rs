@@ -111,7 +111,6 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
         )
     };
     let Joining { id: world, is_one_of_several, command, .. } = *joining;
-    let may_begin = joining.has_resumed.as_ref().is_some_and(|it| it.exists());
     // A default store is started again only by the command that its launcher has printed.
     let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
@@ -147,7 +146,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             node.set_command(command);
             node.set_names_store(is_stored && names_store);
             if may_resize {
-                node.allow_resize(may_begin);
+                node.allow_resize();
             }
             lost.into_iter().for_each(|stores| node.declare_lost(stores));
             beside.into_iter().for_each(|it| node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(it))));
