@@ -9,8 +9,7 @@
 **What failed.** A better guess at what is a wire. IPsec by policy has no device, and a tunnel on a router or beyond a container's veth can't be seen at all.
 
 **Fix.** Ranks keep to the seeds' network, as in 0.1, and the guess is gone. `COSCATTER_INTERFACE=fastest` asks for the other way.
-A join from a communicator has no seeds of the user's. Rank 0 puts the seed where it has the most connections to the other machines, which after the first allgather are MPI's.
-With none, MPI's own data takes a fabric, and the fastest network is taken as before. A refusal there would have stopped every cluster with two networks.
+A join from a communicator has no seeds of the user's. It [follows MPI's connections](bug-communicator-guesses-its-network.md).
 
 **A check of this fix found** that rank 0 followed its few connections onto a network that one machine lacked, and the join failed. They now count only if all machines are in that subnet, or one is routed.
 It also missed a tunnel beyond a machine's first 16 addresses. Both have tests in `allgather/addresses.rs`.

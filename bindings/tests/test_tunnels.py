@@ -87,18 +87,25 @@ COMMUNICATOR = """if True:
         ctypes.memmove(both + (1 - rank) * size, link.recv(size, socket.MSG_WAITALL), size)
         return 0
     library, world = ctypes.CDLL(sys.argv[2]), ctypes.c_void_p()
-    assert library.coscatter_join_allgather(None, rank, 2, allgather, None, ctypes.byref(world)) == 0
+    library.coscatter_last_error.restype = ctypes.c_char_p
+    if library.coscatter_join_allgather(None, rank, 2, allgather, None, ctypes.byref(world)):
+        os.write(2, library.coscatter_last_error() + bytes([10]))
+        sys.exit(rank or other.wait())
     sh("ss -Hltn >&2")
     assert library.coscatter_close(world) == 0
     assert rank or other.wait() == 0
 """
 
 
-def networks_of_communicator(text, setting):
+def introduce(text, setting, succeeds=True):
     program = sys.executable, "-c", text, text, "libcoscatter.so"
     folder = run("pkg-config", "--variable=libdir", "coscatter").strip()
-    said = run(*apart(), "env", f"COSCATTER_INTERFACE={setting}", f"LD_LIBRARY_PATH={folder}", *program)
-    return set(re.findall(r"198\.18\.(\d)\.\d:", said))
+    settings = f"COSCATTER_INTERFACE={setting}", f"LD_LIBRARY_PATH={folder}"
+    return run(*apart(), "env", *settings, *program, succeeds=succeeds)
+
+
+def networks_of_communicator(text, setting):
+    return set(re.findall(r"198\.18\.(\d)\.\d:(?!7000)", introduce(text, setting)))
 
 
 @pytest.mark.parametrize("setting, network", [("", "0"), ("fastest", "1")])
@@ -106,13 +113,17 @@ def test_ranks_that_join_from_a_communicator_keep_to_its_network(setting, networ
     assert networks_of_communicator(COMMUNICATOR, setting) == {network}
 
 
-@pytest.mark.xfail(
-    reason="only TCP connections show which network a communicator takes", raises=AssertionError
-)
-def test_known_issue_ranks_keep_to_the_network_of_a_communicator_without_tcp():
+def test_the_connections_of_a_rendezvous_do_not_outvote_those_of_the_communicator():
+    idle = """idle = [socket.create_connection(("198.18.1.1", 7000)) if rank else listener.accept() for _ in range(3)]
+    @ctypes"""
+    assert networks_of_communicator(COMMUNICATOR.replace("@ctypes", idle), "") == {"0"}
+
+
+def test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one():
     fabric = """with socket.create_connection(("198.18.0.1", 7000)) if rank else listener.accept()[0]:
         link = socket.socket(fileno=int(os.environ["END"])) if rank else ends[0]"""
     ends = """ends = socket.socketpair(); os.environ["END"] = str(ends[1].fileno())
         other = subprocess.Popen(line, pass_fds=[ends[1].fileno()],"""
     text = re.sub("link = .*", fabric, COMMUNICATOR).replace("other = subprocess.Popen(line,", ends)
-    assert networks_of_communicator(text, "") == {"0"}
+    assert len(re.findall("COSCATTER_INTERFACE.*`fastest`", introduce(text, "", succeeds=False))) == 2
+    assert networks_of_communicator(text, "vpn") == {"0"}

@@ -13,5 +13,6 @@ pub(crate) mod private;
 pub(crate) mod signals;
 pub(crate) mod spare;
 pub(crate) mod stack;
+pub(crate) mod tcp;
 pub(crate) mod threads;
 pub(crate) mod user;

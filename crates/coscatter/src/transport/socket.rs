@@ -239,20 +239,12 @@ impl Socket {
 
     /// How much of what was sent the other end has not acknowledged. Zero if the kernel does not say.
     pub fn unacknowledged(&self) -> u64 {
-        let mut bytes: libc::c_int = 0;
-        // SAFETY: the descriptor is open, and this request writes one `c_int`.
-        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
-        bytes.try_into().unwrap_or(0)
+        crate::os::tcp::unacknowledged(self.as_fd())
     }
 
     /// Whether the other end seems to have room for less than a segment. False if the kernel does not say.
     pub fn has_tiny_window(&self) -> bool {
-        // SAFETY: it holds only integers.
-        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-        let (fd, mut size) = (self.0.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-        // SAFETY: the descriptor is open, and the pointer is to a live `tcp_info` of `size` bytes.
-        unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size) };
-        (1..LEAST_WINDOW_BYTES).contains(&info.tcpi_snd_wnd)
+        (1..LEAST_WINDOW_BYTES).contains(&crate::os::tcp::info(self.as_fd()).tcpi_snd_wnd)
     }
 
     /// Has TCP hold its next acknowledgement back for our own answer. It forgets this whenever none comes.

@@ -54,33 +54,59 @@ impl Machine {
     }
 }
 
-/// The address for the seed, on the first machine. That with the most `connections` to the others goes first, since
-/// the user may have confined those to a protected network. Then comes the fastest of those that fit best.
-pub(super) fn seed(machines: &[Machine], connections: &[Connection]) -> Result<IpAddr> {
-    let first = &machines[0];
-    let others: Vec<&Machine> = machines[1..].iter().filter(|other| !other.shares_loopback(first)).collect();
+/// The machines that are not the first.
+fn others(machines: &[Machine]) -> Vec<&Machine> {
+    machines[1..].iter().filter(|other| !other.shares_loopback(&machines[0])).collect()
+}
+
+/// The fastest of the first machine's addresses that fit best.
+pub(super) fn fastest(machines: &[Machine]) -> Result<IpAddr> {
+    let (first, others) = (&machines[0], others(machines));
     if others.is_empty() && first.loopback.is_some() {
         return Ok(Ipv4Addr::LOCALHOST.into());
     }
-    let is_to_other = |it: &&Connection| {
-        others.iter().any(|other| other.has(it.peer) || (other.is_cut_short() && it.own.is_on_link(it.peer)))
-    };
-    let used = Vec::from_iter(connections.iter().filter(is_to_other));
     let misfit = |&ip: &IpAddr| {
         // A container bridge has the same address on every machine, and leads nowhere.
         let doubles = others.iter().filter(|other| other.has(ip));
-        let routed = others.iter().filter(|other| !other.is_on_link(ip));
-        // MPI has met only a few ranks, perhaps on a network that the rest lack.
-        let uses = used.iter().filter(|it| it.own.ip == ip);
-        let reaches_all =
-            routed.clone().all(|it| it.is_cut_short()) || uses.clone().any(|it| !it.own.is_on_link(it.peer));
-        (doubles.count(), Reverse(if reaches_all { uses.count() } else { 0 }), routed.count())
+        (doubles.count(), others.iter().filter(|other| !other.is_on_link(ip)).count())
     };
-    let candidates = first.addresses.iter().chain(used.iter().map(|it| &it.own));
-    let best = candidates.map(|address| address.ip).min_by_key(misfit);
-    best.ok_or_else(|| {
+    first.addresses.iter().map(|address| address.ip).min_by_key(misfit).ok_or_else(|| {
         interface_error("rank 0 has only a loopback, but ranks are on other machines".to_owned())
     })
+}
+
+/// The address for the seed, on the first machine, if the user has named none. It is in the one network of the `carriers`,
+/// or else in the only one that may reach all. Of several, any may be the protected one, so none is taken.
+pub(super) fn seed(machines: &[Machine], carriers: &[Connection]) -> Result<IpAddr> {
+    let (first, others) = (&machines[0], others(machines));
+    if others.is_empty() {
+        return fastest(machines);
+    }
+    let may_be_on_link = |other: &Machine, own: &Interface| other.is_on_link(own.ip) || other.is_cut_short();
+    let reaches_all = |Connection { own, peer }: &&Connection| {
+        let is_routed = !own.is_on_link(*peer);
+        // MPI has met only a few ranks, perhaps on a network that the rest lack.
+        others.iter().any(|other| other.has(*peer) || (other.is_cut_short() && !is_routed))
+            && (is_routed || others.iter().all(|other| may_be_on_link(other, own)))
+    };
+    let mut candidates = Vec::from_iter(carriers.iter().filter(reaches_all).map(|it| it.own));
+    if candidates.is_empty() {
+        let may_be_routed = |other: &Machine| other.addresses.iter().any(|it| !first.is_on_link(it.ip));
+        let may_reach_all = |own: &&Interface| {
+            others
+                .iter()
+                .all(|other| !other.has(own.ip) && (may_be_on_link(other, own) || may_be_routed(other)))
+        };
+        candidates.extend(first.addresses.iter().filter(may_reach_all));
+    }
+    let Some(one) = candidates.first() else { return fastest(machines) };
+    match candidates.iter().find(|it| !one.is_on_link(it.ip)) {
+        None => Ok(one.ip),
+        Some(other) => Err(interface_error(format!(
+            "name the network for the job's data, or give `fastest` if all are trusted; rank 0 has {} and {}",
+            one.ip, other.ip
+        ))),
+    }
 }
 
 fn network_stack() -> Option<String> {
@@ -125,9 +151,19 @@ mod tests {
     }
 
     #[test]
-    fn of_two_shared_networks_the_faster_is_taken() {
+    fn of_two_shared_networks_the_faster_is_taken_only_on_request() {
         let both = |name, n| machine(name, &[&format!("fd00::{n}/64"), &format!("10.1.0.{n}/16")]);
-        assert_eq!(seed_of(&[both("a", 1), both("b", 2)]), "fd00::1");
+        let machines = [both("a", 1), both("b", 2)];
+        assert_eq!(fastest(&machines).unwrap().to_string(), "fd00::1");
+        let carrier =
+            |at: usize| Connection { own: machines[0].addresses[at], peer: machines[1].addresses[at].ip };
+        assert!(seed(&machines, &[]).is_err() && seed(&machines, &[0, 0, 1].map(carrier)).is_err());
+    }
+
+    #[test]
+    fn a_shared_network_is_not_taken_unasked_beside_a_routed_one() {
+        let both = |name, n| machine(name, &[&format!("10.1.0.{n}/16"), &format!("10.9.{n}.1/32")]);
+        assert!(seed(&[both("a", 1), both("b", 2)], &[]).is_err());
     }
 
     /// The seed, if the first of `machines` has a connection from 10.9.0.1/24 to `peer`.
@@ -141,7 +177,8 @@ mod tests {
         let both = |name, n, second| machine(name, &[&format!("10.1.0.{n}/16"), second]);
         let all = [both("a", 1, "10.9.0.1/24"), both("b", 2, "10.9.0.2/24"), both("c", 3, "10.9.1.3/24")];
         assert_eq!(seed_beside(&all[..2], "10.9.0.2"), "10.9.0.1");
-        assert_eq!(seed_beside(&all, "10.9.0.2"), "10.1.0.1");
+        let with_one_apart = [&all[..2], &[machine("c", &["10.1.0.3/16"])]].concat();
+        assert_eq!(seed_beside(&with_one_apart, "10.9.0.2"), "10.1.0.1");
         assert_eq!(seed_beside(&all, "10.9.1.3"), "10.9.0.1");
     }
 

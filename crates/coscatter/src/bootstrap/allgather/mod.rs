@@ -1,7 +1,7 @@
 //! Joining ranks that can already talk, as those of an MPI communicator can.
 //!
-//! Two allgathers replace the seeds and the key. In the first, the ranks show their addresses. In the
-//! second, rank 0 names a seed among its own. Both also carry the `agreement` on a fresh secret.
+//! Three allgathers replace the seeds and the key. In the first, the ranks show their addresses. The second shows rank 0
+//! which network they take. In the third, it names a seed there. The first and the last also carry the `agreement` on a fresh secret.
 
 mod addresses;
 mod agreement;
@@ -83,9 +83,15 @@ impl Config {
         }
         (config.is_introduced, config.unknown_place) = (true, None);
 
+        // The first allgather would not do: it lasts until the slowest rank has come, while other connections carry anything.
+        let traffic = (rank == 0 && config.interface.is_none()).then(connections::Traffic::now);
+        group.share(Ok(()))?;
         let reserved = (rank == 0).then(|| {
-            let used = if config.interface.is_none() { connections::outward()? } else { Vec::new() };
-            reserve(addresses::seed(&machines, &used)?, config.ports.clone())
+            let ip = match traffic {
+                Some(before) => addresses::seed(&machines, &before.carriers_since(SLOT_BYTES)?),
+                None => addresses::fastest(&machines),
+            };
+            reserve(ip?, config.ports.clone())
         });
         let reserved = reserved.transpose();
         let invitation = reserved
@@ -175,7 +181,7 @@ mod tests {
     fn ranks_agree_on_a_new_key_that_follows_from_no_run_of_bytes_that_they_sent() {
         let mut known = Vec::new();
         for size in [1, 2, 3, 7] {
-            let (sent, barrier) = (Mutex::new(vec![0; 2 * size * SLOT_BYTES]), Barrier::new(size));
+            let (sent, barrier) = (Mutex::new(vec![0; 3 * size * SLOT_BYTES]), Barrier::new(size));
             let introduce = |rank: usize| {
                 let mut start = 0;
                 let allgather = |mine: &[u8], all: &mut [u8]| {
