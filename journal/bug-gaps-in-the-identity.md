@@ -20,4 +20,4 @@
 **A second check found** that a restart of the whole job forgot an inherited command, and that two `torchrun`s under `mpirun -n 2` shared a store.
 A member's three witnesses now save its command, and a `torchrun` with all its ranks is a part of any outer launch.
 
-**What stays.** Other inner launchers are a part only if they have fewer ranks than the outer: `mpirun` starts its own daemons by `srun`, which looks alike. A spare, or a launcher with `--replace`, joins whichever job of its name runs at its seeds.
+[Other inner launchers](bug-inner-launches-share-a-store.md) and [spares and replacements](bug-spare-of-the-next-case.md) have pages of their own.

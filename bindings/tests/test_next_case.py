@@ -6,7 +6,7 @@ import sys
 import pytest
 from machines import Machines
 from test_launchers import on_own_loopback, torchrun
-from tools import launch, run
+from tools import launch, need, run
 
 CASE = """
 import os, sys, coscatter
@@ -197,13 +197,34 @@ def test_the_torchruns_of_two_ranks_do_not_share_a_store(tmp_path):
     assert sums(said) == [(1, 2)] and "@rank-0`" in said
 
 
-@pytest.mark.xfail(reason="journal/bug-gaps-in-the-identity.md")
 def test_the_mpiruns_of_two_tasks_do_not_share_a_store(mpi, tmp_path):
     def as_task(task):
         outer = "env", f"SLURM_PROCID={task}", "SLURM_STEP_NUM_TASKS=2"
         return run(*outer, mpi.launcher, "-n", 2, *script(f"case_ {10**task}", tmp_path))
 
-    assert sums(as_task(0) + as_task(1)) == [(1, 2)]
+    said = as_task(0) + as_task(1) + as_task(0)
+    assert sums(said) == [(1, 2)] * 2 and "@rank-0`" in said
+
+
+@pytest.mark.parametrize("outer", ["mpirun.mpich -n 2", "coscatter run -n 2"])
+def test_the_mpiruns_of_two_real_ranks_do_not_share_a_store(mpi, tmp_path, outer):
+    need(outer.split()[0])
+    in_turn = f"""export TASK=${{PMI_RANK:-$COSCATTER_RANK}}; unset COSCATTER_RANK COSCATTER_SIZE PMI_FD
+        until [ $TASK = 0 -o -e {tmp_path}/done ]; do sleep 0.05; done; "$@"; touch {tmp_path}/done"""
+    inner = mpi.launcher, "-n", 2, *script("case_ $((1 + 9 * TASK))", tmp_path / "store")
+    said = run(*outer.split(), "sh", "-c", in_turn, "-", *inner)
+    assert sums(said) == [(1, 2)] and "@rank-0`" in said
+
+
+@pytest.mark.parametrize("launcher", ["mpirun.openmpi", "mpirun.mpich", "coscatter run"])
+@pytest.mark.parametrize("text", ["case_ 1; detached 10", "detached 1; case_ 10"])
+def test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another(tmp_path, launcher, text):
+    need(launcher.split()[0])
+    wait = f"wait_for() {{ until [ -e {tmp_path}/$1 ]; do sleep 0.05; done; }}"
+    detached = f"( (wait_for go; case_ $1; touch {tmp_path}/done) & ); touch {tmp_path}/go; wait_for done"
+    text = f"{wait}; detached() {{ {detached}; }}; {text}"
+    said = run(*launcher.split(), "-n", 1, *script(text, tmp_path / "store"))
+    assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
 @pytest.mark.parametrize(

@@ -33,7 +33,9 @@ def test_a_launch_of_one_rank_begins_a_new_case_only_without_the_setting(mpi, tm
 def test_of_two_open_worlds_the_second_does_not_begin_afresh(tmp_path):
     program = """if True:
         import os, coscatter
-        worlds = [coscatter.join(world=it, store=f"{os.environ['COSCATTER_STORE']}/{it}") for it in "ab"]
+        store, seed = os.environ["COSCATTER_STORE"], os.environ["COSCATTER_SEEDS"]
+        seeds = dict(a=seed, b="127.0.0.2:" + seed.split(":")[1])
+        worlds = [coscatter.join(world=it, store=f"{store}/{it}", seeds=seeds[it]) for it in "ab"]
         for world in worlds:
             world.scatter(coscatter.Layout.blocks(1, world.size), "sum", [0], [1.0])"""
     launch(1, sys.executable, "-c", program, options=["--store", tmp_path])

@@ -295,8 +295,8 @@ fn is_new(config: &Config, world: &Path) -> bool {
 
 /// The subfolder for a world that only some ranks of the launch are in, as that of a serial tool.
 fn part_of_launch(config: &Config) -> Option<String> {
-    let rank = config.enclosing.rank_among_more_than(config.size)?;
-    Some(format!("size-{}-by-rank-{rank}", config.size))
+    let ranks = Vec::from_iter(config.enclosing.ranks_naming(config.size).iter().map(usize::to_string));
+    (!ranks.is_empty()).then(|| format!("size-{}-by-rank-{}", config.size, ranks.join("-")))
 }
 
 fn used_by(world: &str) -> String {

@@ -28,6 +28,8 @@ pub(super) struct Owner {
 pub(crate) struct Attempt {
     /// Tells one start of a rank by its launcher from all others.
     pub start: u64,
+    /// The launcher's id for that start, which also a process has that has lost its ancestors.
+    pub start_id: Option<u64>,
     /// A digest of the world's name, which by default has the program's arguments, and of its script's earlier runs of it.
     pub name: u64,
     pub restarts: u32,
@@ -138,7 +140,9 @@ impl Applicant {
     ///
     /// A refusal lasts, or a loop of tries would get past it.
     fn may_be_next_case(&self, last: Attempt) -> bool {
-        let Some((own, refusal)) = self.attempt.as_ref().filter(|(it, _)| it.start == last.start) else {
+        let is_same_start =
+            |it: &Attempt| it.start == last.start || (it.start_id.is_some() && it.start_id == last.start_id);
+        let Some((own, refusal)) = self.attempt.as_ref().filter(|(it, _)| is_same_start(it)) else {
             return false;
         };
         let is_same_case = own.name == last.name || self.world.is_some();

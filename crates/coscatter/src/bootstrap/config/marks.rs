@@ -79,7 +79,12 @@ pub(super) fn enclosing(variables: &Variables, is_by_ours: bool) -> Enclosing {
     let Some(mut words) = variables.get(LAUNCH).map(|it| it.split(' ')) else { return enclosing };
     (enclosing.is_launched, enclosing.our_launch) = (true, words.next().map(Into::into));
     let number = |text: Option<&str>| text?.parse().ok();
-    enclosing.places.retain(|_| !is_by_ours);
-    enclosing.places.extend(number(variables.get(LAUNCHED_RANK)).zip(number(words.next())));
+    let place = number(variables.get(LAUNCHED_RANK)).zip(number(words.next()));
+    if is_by_ours {
+        (enclosing.places, enclosing.tasks) = Default::default();
+    } else if let Some((rank, 2..)) = place.filter(|_| enclosing.inner_size.is_some()) {
+        enclosing.tasks.insert(0, rank);
+    }
+    enclosing.places.extend(place);
     Enclosing { outer_part: read(variables.get(VARIABLE)).part, ..enclosing }
 }

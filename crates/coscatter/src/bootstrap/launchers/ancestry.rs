@@ -18,7 +18,11 @@ pub(super) fn field(pid: &str, name: &str) -> Option<String> {
 
 /// The ids of this process's ancestors, the nearest first.
 pub(crate) fn ancestors() -> impl Iterator<Item = String> {
-    std::iter::successors(field("self", "PPid:"), |pid| field(pid, "PPid:"))
+    ancestors_of("self")
+}
+
+pub(super) fn ancestors_of(pid: &str) -> impl Iterator<Item = String> + use<> {
+    std::iter::successors(field(pid, "PPid:"), |pid| field(pid, "PPid:"))
 }
 
 /// A field of a process's `stat`, by its number in proc(5).
@@ -34,8 +38,11 @@ pub(crate) fn started_at(pid: &str) -> Option<String> {
 
 /// A name that no other process has, on any machine or after any boot.
 pub(crate) fn lasting_name(pid: &str) -> Option<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{boot} {pid} {}", started_at(pid)?))
+    Some(format!("{} {pid} {}", boot()?, started_at(pid)?))
+}
+
+pub(super) fn boot() -> Option<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
 /// Whether a process leads a session that has a terminal.

@@ -1,7 +1,8 @@
 //! The launches and the scheduler's job in which a process runs, whichever of them has given it its rank.
 
 use super::claim::{Claim, Variables};
-use super::known::{LAUNCHERS, is_whole_torchrun};
+use super::known::LAUNCHERS;
+use super::tasks;
 use crate::store::Part;
 
 /// Schedulers' ids for a job, and for a task of an array.
@@ -11,8 +12,12 @@ const ARRAY_TASKS: &[&str] =
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Enclosing {
-    /// The rank and the size that each launcher has given.
+    /// The rank and the size that each launcher has given, the innermost first.
     pub places: Vec<(usize, usize)>,
+    /// The size of the innermost launch, unless that is ours.
+    pub inner_size: Option<usize>,
+    /// The ranks of the outer [`tasks`] that have started that launch, the outermost first.
+    pub tasks: Vec<usize>,
     /// The part that all of those are of something larger, such as a job array.
     pub outer_part: Part,
     /// Some launcher has given a rank, with or without a size.
@@ -35,24 +40,27 @@ impl Enclosing {
         let task = tasks.find(|it| !matches!(it, ("LSB_JOBINDEX", "0") | (_, "undefined")));
         let outer_part = task.map_or(Part::Whole, |(_, task)| Part::Named(format!("task-{task}")));
         let mut enclosing =
-            Enclosing { places, outer_part, is_launched: !claims.is_empty(), our_launch: None };
-        if is_whole_torchrun(variables) {
-            // It is one rank of any other launcher, however few that has.
-            let (inner, outer): (Vec<_>, Vec<_>) = claims.iter().partition(|it| it.rank.name == "RANK");
-            enclosing.places = outer.into_iter().filter_map(Claim::place).collect();
-            enclosing.outer_part = enclosing.part(1);
-            enclosing.places = inner.into_iter().filter_map(Claim::place).collect();
+            Enclosing { places, outer_part, is_launched: !claims.is_empty(), ..Enclosing::default() };
+        if let Some((_, claim)) = tasks::innermost("self", variables) {
+            enclosing.places.sort_by_key(|it| Some(*it) != claim.place());
+            enclosing.inner_size = claim.place().map(|(_, size)| size);
+            enclosing.tasks = tasks::above("self", variables);
         }
         enclosing
     }
 
     /// Tells a world of `size` ranks from those that may run beside it.
     pub fn part(&self, size: usize) -> Part {
-        match (&self.outer_part, self.rank_among_more_than(size)) {
-            (Part::Named(outer), Some(rank)) => Part::Named(format!("{outer}.rank-{rank}")),
-            (_, Some(rank)) => Part::Named(format!("rank-{rank}")),
-            (outer, None) => outer.clone(),
-        }
+        self.ranks_naming(size).into_iter().fold(self.outer_part.clone(), |outer, rank| match outer {
+            Part::Named(outer) => Part::Named(format!("{outer}.rank-{rank}")),
+            _ => Part::Named(format!("rank-{rank}")),
+        })
+    }
+
+    /// A rank for each launch of which such a world is only a part, the outermost first.
+    pub fn ranks_naming(&self, size: usize) -> Vec<usize> {
+        let is_named = !self.tasks.is_empty() && self.inner_size.is_some_and(|all| all <= size);
+        self.tasks.iter().copied().chain(self.rank_among_more_than(size).filter(|_| !is_named)).collect()
     }
 
     pub fn rank_among_more_than(&self, size: usize) -> Option<usize> {

@@ -2,7 +2,7 @@
 //!
 //! No launcher needs a known name for this: its variables are in that process's environment, and not in its parent's.
 
-use super::ancestry::{ancestors, command_line, has_own_terminal, is_running_rank, program_name};
+use super::ancestry::{ancestors, boot, command_line, has_own_terminal, is_running_rank, program_name};
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
 use super::known::{AGENTS, LAUNCHERS, SUPERVISOR};
@@ -43,6 +43,23 @@ pub(crate) fn launched_process() -> Option<String> {
     let mut scripts = line.iter().rev().skip_while(|it| **it != pid).filter(|it| **it != line[0]);
     let is_interactive = is_alone && scripts.any(|it| has_own_terminal(it));
     (!is_interactive).then_some(pid)
+}
+
+/// What the innermost launcher calls this start of the rank, if no other start on this machine is likely to have that.
+/// A process that its script has left in the background has no other tie to it.
+pub(crate) fn start_id() -> Option<String> {
+    let variables = std::env::vars_os().collect();
+    let Innermost { claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
+    let id = match claim.rank.name {
+        "PMI_RANK" => {
+            let socket = std::fs::read_link(format!("/proc/self/fd/{}", variables.get("PMI_FD")?)).ok()?;
+            socket.to_str().filter(|it| it.starts_with("socket:"))?.to_owned()
+        }
+        "RANK" => variables.get("TORCHELASTIC_ERROR_FILE").filter(|it| it.ends_with(".json"))?.to_owned(),
+        _ if claim.id.is_empty() => return None,
+        _ => claim.id + &variables.any(&["PMIX_SERVER_URI2"]),
+    };
+    Some(format!("{} {} {id}", boot()?, claim.rank.value))
 }
 
 /// For a process with no launcher's variables: the launcher, if the process may be one of several ranks of it.

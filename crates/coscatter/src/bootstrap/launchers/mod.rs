@@ -13,6 +13,7 @@ mod launch;
 mod launched;
 mod nesting;
 mod script;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,7 @@ pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
-pub(crate) use launched::{Launched, launched_process};
+pub(crate) use launched::{Launched, launched_process, start_id};
 pub(crate) use script::{Script, change};
 
 use crate::error::{Error, Result};

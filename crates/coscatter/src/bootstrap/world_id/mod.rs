@@ -10,7 +10,7 @@ mod used;
 pub use crate::os::notes::remove_stale_ids;
 
 use crate::bootstrap::config::{Config, is_broadcast_copy};
-use crate::bootstrap::launchers::{Script, change, lasting_name, launched_process};
+use crate::bootstrap::launchers::{Script, change, lasting_name, launched_process, start_id};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::{Applicant, Attempt};
@@ -113,7 +113,10 @@ fn applicant(config: &Config, name: u64) -> Applicant {
     let is_compared = config.store.is_some() && config.enclosing.is_launched && !is_resized_in_place;
     let attempt = is_compared.then(launched_process).flatten().and_then(|pid| {
         let case = digest((name, runs::earlier(config).unwrap_or(0)));
-        let attempt = Attempt { start: digest(lasting_name(&pid)?), name: case, restarts: config.restarts };
+        let by_ours =
+            config.start.as_ref().and_then(|it| Some(digest((&it.launch, it.place?, it.restarts?))));
+        let (start, start_id) = (digest(lasting_name(&pid)?), by_ours.or_else(|| start_id().map(digest)));
+        let attempt = Attempt { start, start_id, name: case, restarts: config.restarts };
         let store = std::path::absolute(config.store.as_ref()?).ok()?;
         Some((attempt, used::notes_of(&pid).note(digest((store, config.rank, name)))))
     });
