@@ -1,12 +1,15 @@
-# Open: a run without a join makes the next try another case
+# A run without a join made the next try another case
 
-**Found by** a test of [the fix](bug-first-join-of-unnamed-cases.md) that caused it. That fix stays, since it ends a wrong answer.
+**Found by** a test of [the fix](bug-first-join-of-unnamed-cases.md) that caused it.
 
-**How it shows.** Before each try, a rank's script runs the program as a check, with the same arguments and no join. The second try is refused its store, and is advised to do what it did.
-After a single such run, the eighteenth try is refused too.
+**How it showed.** Before each try, a rank's script ran the program as a check, with the same arguments and no join. The second try was refused its store, and was advised to do what it did.
+After a single such run, the eighteenth try was refused too.
 
-**Cause.** That run looks like a case that died before its join. The count of such runs covers only the last tries.
+**Cause.** That run looked like a case that died before its join. The count of such runs covers only the last tries.
 
-**No fix was tried.**
+**Fix.** Runs are also counted by the variables that the script has set for them. A try goes on if either count is its last try's.
+A check that has the try's very variables and arguments still looks like a case that died. The refusal now says so.
 
-**Test.** `test_known_issue_a_case_is_tried_again_after_a_run_that_never_joins`.
+**Test.** `test_a_case_is_tried_again_after_a_run_that_never_joins`.
+
+**Cost.** Four empty files in `/dev/shm` for each run, in place of two.

@@ -14,14 +14,10 @@ Test: `a_rank_whose_very_first_case_dies_before_its_join_does_not_take_the_next_
 **A check of that fix found** that it counted a process twice if that executed itself again, and stopped named worlds that had run before. Neither is counted now.
 It also missed another path to the program, and a second try that resumed the last case's store. `test_next_case.py` has all but the path.
 
-**Still open: a case that never loads the library, is passed over within a process, or has a higher `COSCATTER_RESTARTS` than the last, and so is its next try.**
+**Fixed: [a script's cases that differ in a variable](bug-script-passes-over-its-first-case.md).**
 
-| option | why not |
-|---|---|
-| compare what the rank's script has set in the environment | `VALUE=1` against `VALUE=10` looks like `SEED=$RANK`. It would refuse ordinary wrappers, to guard scripts that fail in every run anyway. |
-| that, but only if the script has waited for a child | So has every wrapper that calls `mkdir` or `hostname`. |
-| every world must be named | It breaks every program, and a name that is held constant is summed all the same. |
-
-These were weighed, and not built. No exact fix is possible: the library sees the same processes and calls in a right program and in the wrong one.
+**Still open: cases that differ only within a process, or in their input files.** No fix is possible. In the test below, rank 0 has the cases 1 and 10, and rank 1 only 10.
+Up to the wrong sum, each makes the very calls, in the very surroundings, of a job with one case in which rank 0 adds 1 and rank 1 adds 10. That job is the guide's first example, and must give 11.
+To demand a name of every world would break every program, and a name that is held constant is summed all the same.
 
 **Test.** `known_issue_a_rank_that_passes_over_the_very_first_of_its_unnamed_cases_takes_the_next_to_the_others`.

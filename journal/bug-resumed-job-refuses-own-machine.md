@@ -1,4 +1,4 @@
-# Open: a resumed job refuses its own machine on a new disk
+# Open in part: a resumed job refuses its own machine on a new disk
 
 **Found by** a test of [the fix](bug-gaps-in-the-identity.md) that caused it. That fix stays, since it ends a wrong answer.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The rank inherits its saved command also across a start of the whole job, in which all other ranks have taken a new one.
 
-**No fix was tried.** A command that some other member has been started by could count as the job's.
+**Fix.** Without a `COSCATTER_WORLD`, the command is only the store. The folder and the scheduler's job are in the world's id, which every start makes anew.
 
-**Test.** `test_a_resumed_job_takes_a_new_disk_on_a_machine_that_it_began_with_replace`, which is expected to fail without the option.
+**Still open** in a named world, whose id has neither.
+
+**Test.** `test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk`.

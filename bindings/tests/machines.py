@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -97,6 +98,12 @@ class Machines:
     def spare(self, name, *options, ranks=2):
         self.launch(name, "--spare", *options, ranks=ranks)
         self.hear(name, "has met the job")
+
+    def way_in(self, name):
+        """Waits until a launcher is refused, and gives the option that it was told to add."""
+        self.wait(lambda: self.commands[name].poll() or self.events("step", host=name), "a verdict")
+        assert not self.events("step", host=name)
+        return re.search(r"--replace=\w+", self.said(name))[0]
 
     def drain(self, host, *options):
         self.spawn(f"drain-{host}", "coscatter", "drain", host, *options)

@@ -190,7 +190,10 @@ def test_a_spare_takes_over_the_host_of_rank_0_though_the_holders_of_its_blocks_
     assert cluster.finish("m0") <= 4 and cluster.taken() == {"m6": [0, 1]}
 
 
-def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those_go_on_alone(cluster):
+def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those_go_on_alone(
+    cluster, monkeypatch
+):
+    monkeypatch.setenv("COSCATTER_WORLD", "storm")
     cluster.start(hosts=5, every=4)
     for name in (away := ["m0", "m2", "m4"]):
         cluster.commands[name].terminate()

@@ -138,7 +138,7 @@ def test_three_machines_run_a_job_and_one_is_drained_to_a_spare(shell):
         coscatter key job.key
         touch busy
         for NODE in 0 1 2; do
-            COSCATTER_HOST=n$NODE {MACHINE.strip()} &
+            COSCATTER_HOST=n$NODE {MACHINE.strip().replace("results", "results-of-n$NODE")} &
             launchers[NODE]=$!
         done
         until [ -e running ]; do sleep 0.01; done

@@ -1,6 +1,7 @@
 """A script's next case gets neither the store nor the ranks of the last, under any launcher and after any takeover."""
 
 import re
+import subprocess
 import sys
 
 import pytest
@@ -118,14 +119,15 @@ def test_a_lost_machines_next_case_is_refused_after_its_ranks_have_moved(tmp_pat
             job.spare("other", ranks=1)
         job.kill("m2")
         if "replacement" in successor:
-            job.launch("other", "--first-rank=2", "--replace", ranks=1)
+            job.launch("other", "--first-rank=2", ranks=1)
+            job.launch("other", "--first-rank=2", way_in := job.way_in("other"), ranks=1)
         job.goes_on(lambda hosts: "m2" not in hosts)
         if "restarted" in successor:
             job.kill("m0", "m1", "other")
             job.boot(0)
             job.wait(job.has_seed, "the first machine has the seed")
             job.boot(1)
-            job.launch("other", "--first-rank=2", "--replace", ranks=1)
+            job.launch("other", "--first-rank=2", way_in, ranks=1)
             job.goes_on()
         job.launch("next", "--first-rank=2", *options, ranks=1)
 
@@ -139,16 +141,62 @@ def test_a_lost_machines_next_case_is_refused_after_its_ranks_have_moved(tmp_pat
         job.goes_on(lambda hosts: "m2" in hosts)
 
 
-@pytest.mark.xfail(reason="a replacement joins whichever job of its name is running", raises=AssertionError)
-def test_known_issue_a_next_case_with_replace_is_refused(tmp_path):
+def test_a_replacement_joins_only_the_job_that_it_names(tmp_path):
     with Machines(tmp_path) as job:
-        job.environment["CASE"] = "1"
+        option = "--replace"
+        for case in "12":
+            job.start([1, 1, 1], store=case + "/{}")
+            job.kill("m2")
+            job.launch(f"next{case}", "--first-rank=2", option, ranks=1)
+            job.launch(f"next{case}", "--first-rank=2", option := job.way_in(f"next{case}"), ranks=1)
+            job.finish()
+            job.events()
+            job.seen.clear()
+
+
+def test_the_name_of_a_world_serves_a_replacement_and_a_spare_in_place_of_the_id(tmp_path):
+    with Machines(tmp_path) as job:
+        job.environment["COSCATTER_WORLD"] = "first"
         job.start([1, 1, 1])
+        job.environment["SESSION"] = "another"
+        for lost, name, options in (
+            ("m2", "new", ["--first-rank=2", "--replace"]),
+            ("m1", "spare", ["--spare"]),
+        ):
+            job.kill(lost)
+            job.launch(name, *options, ranks=1)
+            job.goes_on(lambda hosts, name=name: name in hosts)
+
+
+@pytest.mark.parametrize("difference", ["variable CASE", "variable FINE", "lacks", "store", "scheduler"])
+def test_a_spare_that_may_be_of_another_case_is_refused_until_it_names_the_job(tmp_path, difference):
+    changes = {
+        "variable CASE": dict(CASE="2"),
+        "variable FINE": dict(FINE="1"),
+        "lacks": dict(CASE=""),
+        "scheduler": dict(SLURM_JOB_ID="2"),
+    }
+    with Machines(tmp_path) as job:
+        job.environment |= dict(CASE="1", SLURM_JOB_ID="1")
+        job.start([1, 1, 1], store="1/{}")
+        job.environment |= changes.get(difference, {})
+        job.store = "2/{}" if difference == "store" else job.store
         job.kill("m2")
-        job.environment["CASE"] = "2"
-        job.launch("next", "--first-rank=2", "--replace", ranks=1)
-        job.wait(lambda: job.commands["next"].poll() or job.events("step", host="next"), "a verdict")
-        assert not job.events("step", host="next")
+        job.launch("next", "--spare", ranks=1)
+        option = job.way_in("next")
+        assert difference in job.said("next")
+        job.spare("next", option, ranks=1)
+        job.finish()
+
+
+def test_a_spare_may_differ_where_the_jobs_machines_do(tmp_path):
+    with Machines(tmp_path) as job:
+        job.enter = ["sh", "-c", 'SCRATCH=/$COSCATTER_HOST exec "$@"', "-"]
+        job.start([1, 1, 1])
+        job.environment["SSH_TTY"] = "/dev/pts/9"
+        job.kill("m2")
+        job.spare("other", ranks=1)
+        job.finish()
 
 
 def test_the_tasks_of_an_array_are_refused_the_store_that_a_plain_run_has_made(tmp_path):
@@ -227,34 +275,60 @@ def test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another(tmp_pat
     assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        ["--replace"],
-        pytest.param([], marks=pytest.mark.xfail(reason="the rank keeps the last job's command")),
-    ],
-)
-def test_a_resumed_job_takes_a_new_disk_on_a_machine_that_it_began_with_replace(tmp_path, options):
+@pytest.mark.parametrize("successor", ["replacement", "absorbers"])
+def test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk(
+    tmp_path, successor
+):
     with Machines(tmp_path) as job:
         job.environment["SLURM_JOB_ID"] = "1"
-        job.start([1, 1, 1])
-        job.kill("m0", "m1", "m2")
+        job.start([1, 1, 1], *["--absorb"] * (successor == "absorbers"))
+        job.kill("m2")
+        if successor == "absorbers":
+            job.goes_on(lambda hosts: "m2" not in hosts)
+        job.kill("m0", "m1")
         job.environment["SLURM_JOB_ID"] = "2"
         job.boot(0)
         job.wait(job.has_seed, "the first machine has the seed")
         job.boot(1)
-        for given in ["--replace"], options:
+        if successor == "replacement":
             run("rm", "-r", tmp_path / "m2")
-            steps = len(job.events("step", host="m2"))
-            job.launch("m2", "--first-rank=2", *given, ranks=1)
-            job.wait(
-                lambda n=steps: job.commands["m2"].poll() or job.events("step", host="m2")[n:], "a verdict"
-            )
-            assert job.commands["m2"].poll() is None, job.said("m2")
-            job.kill("m2")
+            job.launch("m2", "--first-rank=2", "--replace", ranks=1)
+        job.goes_on()
+        job.kill("m2")
+        run("rm", "-r", tmp_path / "m2")
+        steps = len(job.events("step", host="m2"))
+        job.boot(2)
+        job.wait(lambda: job.commands["m2"].poll() or job.events("step", host="m2")[steps:], "a verdict")
+        assert job.commands["m2"].poll() is None, job.said("m2")
 
 
-@pytest.mark.xfail(reason="a run without a join looks like a case that died early")
-def test_known_issue_a_case_is_tried_again_after_a_run_that_never_joins(tmp_path):
-    tries = "for try in 0 1; do DIES=1 case_ 1; COSCATTER_RESTARTS=$try case_ 1; done"
-    assert sums(launch(2, *script(tries, tmp_path))) == [(1, 2), (1, 2)]
+@pytest.mark.parametrize(
+    "before, between, tries", [("true", "DIES=1 case_ 1", 2), ("DIES=1 case_ 1", "true", 19)]
+)
+def test_a_case_is_tried_again_after_a_run_that_never_joins(tmp_path, before, between, tries):
+    text = f"{before}; for try in $(seq 0 {tries - 1}); do {between}; COSCATTER_RESTARTS=$try case_ 1; done"
+    assert sums(launch(1, *script(text, tmp_path))) == [(1, 1)] * tries
+
+
+@pytest.mark.parametrize(
+    "second", ["case_ 10", "COSCATTER_RESTARTS=1 case_ 10", 'VALUE=10 exec "$0" -c "$CASE"']
+)
+def test_a_rank_whose_script_passes_over_its_very_first_case_is_not_summed_with_the_others(tmp_path, second):
+    text = f"if [ $COSCATTER_RANK = 0 ]; then case_ 1; else {second}; fi"
+    pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    with subprocess.Popen(["coscatter", "run", "-n2", *script(text, tmp_path)], text=True, **pipes) as job:
+        verdict = next(line for line in job.stdout if sums(line) or "another world" in line)
+        job.terminate()
+    assert "have set other variables" in verdict
+
+
+@pytest.mark.parametrize(
+    "wrapper", ["CUDA_VISIBLE_DEVICES=$COSCATTER_RANK", "COSCATTER_WORLD=one SEED=$COSCATTER_RANK"]
+)
+def test_a_wrapper_may_place_each_rank_and_in_a_named_world_set_anything(tmp_path, wrapper):
+    assert sums(launch(2, *script(f"export {wrapper}; case_ 1", tmp_path))) == [(1, 2)]
+
+
+def test_ranks_with_the_same_variables_meet_though_only_one_script_executes_the_program(tmp_path):
+    text = '[ $COSCATTER_RANK = 0 ] || VALUE=1 exec "$0" -c "$CASE"; case_ 1'
+    assert sums(launch(2, *script(text, tmp_path))) == [(1, 2)]

@@ -1,5 +1,6 @@
 //! Which world a process means to join. The worlds of one launch share a key and seeds, so those don't tell.
 
+use crate::EpochId;
 use serde::{Deserialize, Serialize};
 
 /// Only processes with equal ids join each other. A restarted rank has the id of its predecessor.
@@ -17,8 +18,27 @@ pub struct WorldId {
     pub allocation: Option<u64>,
     /// A digest of the working folder of `coscatter run`.
     pub folder: Option<u64>,
-    /// How often the rank's script has run this command before. A world that has begun no longer asks.
-    pub earlier_runs: Option<u8>,
+    /// What else counts depends on whether the world has begun.
+    pub stage: WorldStage,
+}
+
+/// Whether a process takes its world to have begun.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorldStage {
+    /// It has a name, or no launcher.
+    #[default]
+    Unknown,
+    /// Ranks begin a world without a name only if their scripts have come to the same case.
+    Beginning {
+        /// How often the script has run this command before.
+        earlier_runs: Option<u8>,
+        /// Digests of the variables that it has set, and of all. One must agree: after an `exec` the first shows none.
+        variables: [u64; 2],
+    },
+    /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
+    Replacing(EpochId),
+    /// It has begun, or has met a process that has, with this history.
+    Running(EpochId),
 }
 
 /// How another process's world differs from ours.
@@ -34,6 +54,8 @@ pub enum OtherId {
     Site,
     /// Its script has run its command more often, or less.
     Run,
+    /// Its script has set other variables.
+    Variables,
 }
 
 impl WorldId {
@@ -44,20 +66,48 @@ impl WorldId {
             _ if differ(self.seeds, other.seeds) => Some(OtherId::Seeds),
             _ if differ(self.launch, other.launch) => Some(OtherId::Launch),
             _ if self.name != other.name => Some(OtherId::Name),
+            _ if self.replaces_in(other) || other.replaces_in(self) => None,
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
             }
-            _ if differ(self.earlier_runs.map(u64::from), other.earlier_runs.map(u64::from)) => {
-                Some(OtherId::Run)
-            }
-            _ => None,
+            _ => self.stage.compare(other.stage),
         }
+    }
+
+    /// Whether `other` is of the running job that the user has named to this process.
+    pub fn replaces_in(&self, other: &WorldId) -> bool {
+        matches!(self.stage, WorldStage::Replacing(job) if other.stage == WorldStage::Running(job))
     }
 
     /// Takes the parts that it lacks from the id of a process that it may join.
     pub fn complete_from(&mut self, other: &WorldId) {
+        if self.replaces_in(other) {
+            (self.allocation, self.folder) = (other.allocation, other.folder);
+        }
+        if matches!(other.stage, WorldStage::Running(_)) && !matches!(self.stage, WorldStage::Replacing(_)) {
+            self.stage = other.stage;
+        }
         (self.seeds, self.launch) = (self.seeds.or(other.seeds), self.launch.or(other.launch));
         (self.allocation, self.folder) = (self.allocation.or(other.allocation), self.folder.or(other.folder));
+    }
+}
+
+impl WorldStage {
+    fn compare(self, other: WorldStage) -> Option<OtherId> {
+        use WorldStage::Beginning;
+        match (self, other) {
+            (Beginning { earlier_runs: Some(ours), .. }, Beginning { earlier_runs: Some(its), .. })
+                if ours != its =>
+            {
+                Some(OtherId::Run)
+            }
+            (Beginning { variables: ours, .. }, Beginning { variables: its, .. })
+                if ours[0] != its[0] && ours[1] != its[1] =>
+            {
+                Some(OtherId::Variables)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -77,10 +127,13 @@ impl OtherId {
                 "their scripts have run this command more often or less, so a rank may have missed a case. Give each case \
                  its own COSCATTER_WORLD. To try one case again, raise COSCATTER_RESTARTS for each try"
             }
+            OtherId::Variables => {
+                "their scripts have set other variables for the program, so a rank may have passed over a case. Give each \
+                 case its own COSCATTER_WORLD. If they belong with this rank, give all the same COSCATTER_WORLD"
+            }
             OtherId::Site => {
                 "they were launched in another working folder, or in another job of the scheduler. Give each job its own \
-                 seeds. If they belong with this rank, give all the same COSCATTER_WORLD, or add --replace to this \
-                 `coscatter run`"
+                 seeds. If they belong with this rank, give all the same COSCATTER_WORLD"
             }
         }
     }
@@ -89,7 +142,7 @@ impl OtherId {
 /// The `coscatter run` that a rank belongs to. Machines may differ in it, so only a rank's processes compare theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaunchCommand {
-    /// Of the launcher's store, its working folder, and the scheduler's id for its job.
+    /// Of the launcher's store. In a named world, whose id lacks them, also of its working folder and the scheduler's job.
     pub digest: u64,
     /// What that launcher is to this process.
     pub role: CommandRole,
@@ -110,7 +163,7 @@ impl LaunchCommand {
     /// What a process is told that may not succeed its rank's last one.
     pub const REFUSAL: &str = "a job with this key and these seeds is still running, and had this rank from a launcher \
         with another --store, working folder or job of the scheduler. For a fresh job, end the processes of that one, or \
-        give other seeds. To take the rank's place in that job, add --replace to `coscatter run`";
+        give other seeds";
 
     /// That of a process which the command has started itself.
     pub fn new(digest: u64, has_history: bool) -> LaunchCommand {

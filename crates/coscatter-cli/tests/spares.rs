@@ -241,11 +241,13 @@ fn a_spare_with_another_key_or_size_or_too_little_room_gets_nothing() {
 fn the_benchmark_reports_blocks_that_an_operator_gave_up_as_lost_and_not_as_wrong() {
     let mut cluster = Cluster::start(0);
     cluster.destroy(&[3, 5]);
-    cluster.add("--node 3 --replace");
-    cluster.add("--node 5 --replace");
+    let refused = Job::start(&mut cluster.command(HOSTS, "--node 3")).wait();
+    let way_in = refused.stderr.split(' ').find(|word| word.starts_with("--replace=")).unwrap();
+    let places = [3, 5].map(|node| format!("--node {node} {way_in}"));
+    places.iter().for_each(|place| cluster.add(place));
     let refused = [HOSTS, HOSTS + 1].map(|machine| cluster.launchers[machine].take().unwrap().wait());
     let (_, advice) = refused[0].stderr.split_once("COSCATTER_LOST=").expect("it needs an operator");
-    for (machine, place) in [(HOSTS, "--node 3 --replace"), (HOSTS + 1, "--node 5 --replace")] {
+    for (machine, place) in (HOSTS..).zip(&places) {
         let mut command = cluster.command(machine, place);
         cluster.launchers[machine] =
             Some(Job::start(command.env("COSCATTER_LOST", advice.split('.').next().unwrap())));

@@ -70,12 +70,13 @@ pub struct Args {
     /// Resume from the stores of another number of ranks, if most voters' stores and all kept blocks are on these machines
     #[arg(long, help_heading = FAULTS)]
     pub resize: bool,
-    /// Take these ranks' places in the running job, though it had them with another --store, in another working
-    /// folder or in another job of the scheduler
-    #[arg(long, requires = "place", help_heading = FAULTS)]
+    /// Join the running job with this ID, which its refusal gives, though it was started with another --store, in another
+    /// working folder or in another job of the scheduler. A job with a COSCATTER_WORLD needs no ID
+    #[arg(long, requires = "place", require_equals = true, value_name = "ID", help_heading = FAULTS)]
+    #[arg(value_parser = |text: &str| u64::from_str_radix(text, 16))]
     // Off, since a fresh job with the same key and seeds looks the same, and would be summed with the running one. Turn
-    // it on for one start of a replacement. See journal/bug-next-launch-joins-the-last.md.
-    pub replace: bool,
+    // it on for a replacement that is refused. See journal/bug-next-launch-joins-the-last.md.
+    pub replace: Option<Option<u64>>,
     /// Where the job meets once no host of --seeds is left in it, for a machine whose store does not say: the host of
     /// rank 0, with the seeds' lowest port
     #[arg(long, requires = "place", value_name = "HOST:PORT", help_heading = FAULTS)]

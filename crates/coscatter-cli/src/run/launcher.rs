@@ -99,11 +99,9 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
 }
 
 fn marks(args: &Args, place: Place, named_store: Option<&Path>) -> LaunchMarks {
-    if args.replace {
-        return LaunchMarks::of_replacement();
-    }
     let (first, ranks) = (place.first_rank as usize, if place.is_spare { 0 } else { place.ranks as usize });
-    LaunchMarks::here(first..first + ranks, place.size as usize, named_store)
+    let marks = LaunchMarks::here(first..first + ranks, place.size as usize, named_store);
+    args.replace.into_iter().fold(marks, LaunchMarks::replacing)
 }
 
 /// The ranks inherit the raised limit, and need it for their sockets.

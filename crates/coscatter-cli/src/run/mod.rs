@@ -19,6 +19,7 @@ mod process;
 mod standby;
 mod store;
 mod supervisor;
+mod vetting;
 
 pub use args::{Args, SuperviseArgs};
 pub use launcher::launch;

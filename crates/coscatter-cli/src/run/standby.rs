@@ -84,6 +84,8 @@ pub struct Standby<'a> {
     /// The last reason for waiting that it has given.
     said: String,
     has_met: bool,
+    /// As a spare, it is known to be this job's.
+    is_vetted: bool,
 }
 
 impl<'a> Standby<'a> {
@@ -125,6 +127,7 @@ impl<'a> Standby<'a> {
         let is_here = |seed: &SocketAddr| UdpSocket::bind((seed.ip(), 0)).is_ok();
         Ok(Standby {
             is_meeting_place: !bookmark.reserve_seeds.is_empty() || config.seeds.iter().any(is_here),
+            is_vetted: !bookmark.taken.is_empty(),
             addresses: BTreeMap::new(),
             taken_back: BTreeMap::new(),
             leases,
@@ -324,6 +327,7 @@ impl<'a> Standby<'a> {
         let idle = if self.awaits_successor() { Purpose::TakeBack } else { Purpose::Watch };
         match &self.role {
             _ if Instant::now() < self.rests_until => Purpose::Watch,
+            Role::Spare if !self.is_vetted => Purpose::Watch,
             Role::Spare => Purpose::Spare,
             Role::Own(_) => Purpose::Return(self.unstarted()),
             Role::Absorber => own().map_or(idle, Purpose::Absorb),
@@ -383,7 +387,14 @@ impl<'a> Standby<'a> {
             return Ok(self.start_own(|_| true));
         }
         self.note_absence(reply);
-        if is_spare && reply.history.is_some() && !std::mem::replace(&mut self.has_met, true) {
+        if is_spare && !self.is_vetted {
+            self.is_vetted = super::vetting::is_spare_of(reply, self.args, &self.config)?;
+        }
+        if is_spare
+            && self.is_vetted
+            && reply.history.is_some()
+            && !std::mem::replace(&mut self.has_met, true)
+        {
             self.output.note(format_args!("this spare has met the job, and waits for a host to be lost"));
         }
         self.leases.hear(self.began.elapsed(), sent - self.began, reply);

@@ -30,15 +30,17 @@ fn the_next_launch_on_a_lost_machine_takes_its_ranks_only_as_a_declared_replacem
     assert_eq!(Job::start(&mut machine(2, "--store lost", 1)).wait().code, Some(137));
     std::fs::remove_dir_all(home.path().join("lost")).unwrap();
     let refuse = |command: &mut Command, cause| {
-        assert_refused(results(&Job::start(command).wait()).concat(), 10, cause)
+        let said = results(&Job::start(command).wait()).concat();
+        assert_refused(said.clone(), 10, cause);
+        said.split(' ').find(|word| word.starts_with("--replace=")).unwrap().to_owned()
     };
-    refuse(&mut machine(2, "--store second", 10), "is still running");
+    let way_in = refuse(&mut machine(2, "--store second", 10), "is still running");
     refuse(
         machine(2, "--store ../lost", 10).current_dir(home.path().join("first")),
         "another working folder",
     );
     refuse(machine(2, "--store lost", 10).env("SLURM_JOB_ID", "2"), "another job of the scheduler");
-    let _replacement = Job::start(machine(2, "--store third --replace", 1).env("SLURM_JOB_ID", "2"));
+    let _replacement = Job::start(machine(2, &format!("--store third {way_in}"), 1).env("SLURM_JOB_ID", "2"));
     assert_eq!(results(&owner.wait()), ["1 right"]);
 }
 

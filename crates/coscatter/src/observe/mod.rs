@@ -5,6 +5,7 @@
 //! `docs/observing.md` says more.
 
 mod courier;
+mod likeness;
 mod line;
 mod locator;
 mod logbook;
@@ -12,8 +13,8 @@ mod observer;
 mod recorder;
 
 pub use crate::bootstrap::config::{
-    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchMarks, TEMPORARY_STORE, is_temporary,
-    known_seeds_variable, launch_variable,
+    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchMarks, NamedTraits, TEMPORARY_STORE,
+    is_temporary, known_seeds_variable, launch_variable,
 };
 pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
@@ -24,6 +25,7 @@ pub use coscatter_control::{Cause, Draining, Duty, Leaseholder, Offer, Process, 
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use courier::Courier;
+pub use likeness::Likeness;
 pub use line::{Committed, Line, Place};
 pub use locator::{Job, groups_of_hidden_ranks, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};

@@ -30,8 +30,9 @@ pub(crate) struct Attempt {
     pub start: u64,
     /// The launcher's id for that start, which also a process has that has lost its ancestors.
     pub start_id: Option<u64>,
-    /// A digest of the world's name, which by default has the program's arguments, and of its script's earlier runs of it.
-    pub name: u64,
+    /// Digests of the world's name, which by default has the program's arguments, and of its script's earlier runs of it:
+    /// of all, and of those with the same variables. Tries of one case agree in either.
+    pub cases: [u64; 2],
     pub restarts: u32,
 }
 
@@ -145,7 +146,8 @@ impl Applicant {
         let Some((own, refusal)) = self.attempt.as_ref().filter(|(it, _)| is_same_start(it)) else {
             return false;
         };
-        let is_same_case = own.name == last.name || self.world.is_some();
+        let is_same_case =
+            own.cases.iter().zip(last.cases).any(|(ours, its)| *ours == its) || self.world.is_some();
         let is_refused = !is_same_case || own.restarts <= last.restarts || refusal.exists();
         if is_refused {
             let _ = refusal.create();
@@ -191,8 +193,8 @@ impl Applicant {
             });
             format!(
                 "this rank has had it for an earlier join, and each case needs a store of its own. To try one case again, \
-                 keep its arguments, and raise COSCATTER_RESTARTS for each try. This one stays refused until its launcher \
-                 starts the rank anew{}",
+                 raise COSCATTER_RESTARTS for each try, keep its arguments, and use those for no run in between. This one \
+                 stays refused until its launcher starts the rank anew{}",
                 way_out.unwrap_or_default()
             )
         } else {

@@ -288,7 +288,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch, timeline: Option<Timeline>) {
         self.own.begin(epoch);
-        self.world.id.earlier_runs = None;
+        self.world.begin(epoch.history);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::of_member(epoch, timeline));
         self.store.begin();
         self.contacts.clear();
@@ -452,8 +452,10 @@ impl Directory {
             Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
             }
-            Announcement::OtherJob(job, true) if !joined && job == self.job() => {
-                let cause = coscatter_base::LaunchCommand::REFUSAL.into();
+            Announcement::OtherJob(job, true)
+                if !joined && job == self.job() && !self.world.is_declared() =>
+            {
+                let cause = self.world.with_way_in(coscatter_base::LaunchCommand::REFUSAL);
                 self.refusal = Some((Stop::CannotJoin { rank: self.member_info().rank, cause }, now));
             }
             Announcement::OtherJob(job, false) if !joined && job == self.job() => {

@@ -2,7 +2,7 @@
 //! unless that is the receiver's. The rest says who then waits, who stops, and who gives way.
 
 use super::*;
-use coscatter_base::{OtherId, WorldId};
+use coscatter_base::{EpochId, OtherId, WorldId, WorldStage};
 
 /// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -18,10 +18,34 @@ pub(crate) struct World {
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
+    /// The history of the last running job that has sent a post.
+    met_job: Option<EpochId>,
     /// The last post has shown another launch with this key at this rank's seeds.
     has_met_launch: bool,
     /// Since when this rank has been found without its job, at each such meeting.
     stranded_at: Option<Time>,
+}
+
+impl World {
+    pub fn begin(&mut self, history: EpochId) {
+        // A world that needs no id sends none.
+        if self.id != WorldId::default() {
+            self.id.stage = WorldStage::Running(history);
+        }
+    }
+
+    /// Whether the job that it has met is the one that the user has named.
+    pub fn is_declared(&self) -> bool {
+        self.met_job.is_some_and(|job| self.id.stage == WorldStage::Replacing(job))
+    }
+
+    /// Adds to a refusal by that job how to join it all the same.
+    pub fn with_way_in(&self, refusal: &str) -> String {
+        let Some(EpochId(job)) = self.met_job else { return refusal.into() };
+        format!(
+            "{refusal}. To take the rank's place in the running job, add --replace={job:016x} to `coscatter run`"
+        )
+    }
 }
 
 fn cause(other: OtherId) -> String {
@@ -31,11 +55,17 @@ fn cause(other: OtherId) -> String {
 impl Directory {
     /// Whether a post from the world `id` is for this one.
     pub(super) fn admits(&mut self, now: Time, post: &Announcement, id: WorldId) -> bool {
+        if let WorldStage::Running(job) = id.stage {
+            self.world.met_job = Some(job);
+        }
         let ours = &mut self.world.id;
         let Some(other) = ours.compare(&id) else {
             // So no claim of another launch reaches a roster by way of a rank that knows of none.
             if self.epoch.is_none() {
                 ours.complete_from(&id);
+                if ours.replaces_in(&id) {
+                    self.own.disown_command();
+                }
             }
             return true;
         };
@@ -99,8 +129,9 @@ impl Directory {
                 self.world.turned_away_at.take_if(|_| other == OtherId::Launch);
             }
             None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
-                self.refusal =
-                    Some((Stop::CannotJoin { rank: self.member_info().rank, cause: cause(other) }, now));
+                let cause =
+                    if other == OtherId::Site { self.world.with_way_in(&cause(other)) } else { cause(other) };
+                self.refusal = Some((Stop::CannotJoin { rank: self.member_info().rank, cause }, now));
             }
             _ => {}
         }

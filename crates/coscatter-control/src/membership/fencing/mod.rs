@@ -335,6 +335,11 @@ impl Contender {
         self.claim.provenance = Provenance::new(false, command);
     }
 
+    /// From now on it has only the command that it inherits.
+    pub fn disown_command(&mut self) {
+        self.set_command(self.claim.provenance.command().filter(|it| it.role == CommandRole::Inherited));
+    }
+
     pub fn has_been_called(&self, name: Incarnation) -> bool {
         [self.claim.name(), self.claim.first_name].iter().chain(&self.former_names).any(|&it| it == name)
     }

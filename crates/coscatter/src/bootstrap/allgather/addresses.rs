@@ -8,7 +8,6 @@ use crate::bootstrap::interfaces;
 use crate::error::{Error, Result};
 use coscatter_base::networks::Interface;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
 

@@ -3,8 +3,10 @@
 //! A launcher with all the ranks has a random id. Launchers on several machines do not talk to each other, and a lost
 //! machine is replaced by the same command. So those are one job only if they are alike in all that they can see.
 
+use super::traits::{LaunchTraits, NamedTraits};
 use crate::bootstrap::launchers::{Enclosing, LAUNCHED_RANK, Variables};
 use crate::store::Part;
+use coscatter_base::EpochId;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::ops::Range;
@@ -29,6 +31,11 @@ pub struct LaunchMarks {
     own_ranks: Range<usize>,
     /// The store that the user gave it.
     store: Option<String>,
+    /// It has `--replace`.
+    is_replacement: bool,
+    /// The job that this names.
+    pub(crate) job: Option<EpochId>,
+    pub(crate) traits: LaunchTraits,
 }
 
 impl LaunchMarks {
@@ -49,13 +56,17 @@ impl LaunchMarks {
             folder: std::env::current_dir().ok().map(|it| it.display().to_string()),
             allocation: Enclosing::allocation(&variables).filter(|_| !own_ranks.is_empty()),
             own_ranks,
+            is_replacement: false,
+            job: None,
+            traits: NamedTraits::here(store).digests().if_few(),
             store: store.map(|it| it.components().as_path().display().to_string()),
         }
     }
 
-    /// Those of a declared replacement, which takes the marks of the job that it meets.
-    pub fn of_replacement() -> LaunchMarks {
-        LaunchMarks { part: Part::OfJob, ..LaunchMarks::default() }
+    /// Those of a declared replacement. They are waived only in the running `job`, or without one in a named world.
+    pub fn replacing(self, job: Option<u64>) -> LaunchMarks {
+        let part = if job.is_some() || self.part == Part::Whole { Part::OfJob } else { self.part };
+        LaunchMarks { is_whole: false, part, is_replacement: true, job: job.map(EpochId), ..self }
     }
 
     /// The variable that carries them, and its value.
@@ -64,8 +75,11 @@ impl LaunchMarks {
     }
 
     /// What the same command would give `rank` again, if the user's command has started it.
-    pub(crate) fn command_of(&self, rank: usize) -> Option<[&Option<String>; 3]> {
-        self.own_ranks.contains(&rank).then_some([&self.folder, &self.allocation, &self.store])
+    pub(crate) fn command_of(&self, rank: usize, has_name: bool) -> Option<impl std::fmt::Debug> {
+        let is_waived = self.is_replacement && self.job.is_none() && has_name;
+        // Without a name the site is part of the world's id, and so is always that of the job's last start.
+        let site = has_name.then_some([&self.folder, &self.allocation]);
+        (self.own_ranks.contains(&rank) && !is_waived).then_some((site, &self.store))
     }
 }
 

@@ -9,6 +9,7 @@ mod start;
 mod table;
 #[cfg(test)]
 mod tests;
+mod traits;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
 pub(crate) use crate::bootstrap::launchers::{LOCATOR, ancestors_below_launcher};
@@ -19,6 +20,8 @@ pub(crate) use program::is_broadcast_copy;
 pub(crate) use seeds::MovedSeeds;
 pub use seeds::known_seeds_variable;
 pub use start::{EARLIER_CLOSES, LAUNCHERS_RESTARTS, launch_variable};
+pub(crate) use traits::LaunchTraits;
+pub use traits::NamedTraits;
 
 use crate::bootstrap::key::Key;
 use crate::bootstrap::launchers::{Enclosing, Launch, Nearest, Placement, Variables};

@@ -33,6 +33,14 @@ impl Variables {
         self.0.get(name).map(|value| value.trim())
     }
 
+    /// Those that may say which case a program is to compute.
+    pub(crate) fn of_case(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0
+            .iter()
+            .map(|(name, value)| (&**name, value.trim()))
+            .filter(|(name, _)| !super::ambient::is_ambient(name))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -72,3 +72,10 @@ impl Enclosing {
         Some(variables.any(ALLOCATIONS)).filter(|id| !id.is_empty() && !variables.has("SLURM_HET_SIZE"))
     }
 }
+
+impl Variables {
+    /// The scheduler's ids for the job and for its task of an array.
+    pub(crate) fn schedulers_job(&self) -> String {
+        format!("{:?} {}", Enclosing::allocation(self), self.any(ARRAY_TASKS))
+    }
+}

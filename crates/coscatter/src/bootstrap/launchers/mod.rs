@@ -4,6 +4,7 @@
 //! variables, so [`nesting`] picks the innermost claim. The invariant: a process is a world of one only if no
 //! launcher that may have started it says otherwise, or leaves the size open.
 
+mod ambient;
 mod ancestry;
 mod claim;
 mod daemon;
@@ -25,7 +26,7 @@ pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
 pub(crate) use launched::{Launched, launched_process, start_id};
-pub(crate) use script::{Script, change};
+pub(crate) use script::{Script, change, variables_of_case};
 
 use crate::error::{Error, Result};
 use nesting::Innermost;

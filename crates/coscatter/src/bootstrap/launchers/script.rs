@@ -30,6 +30,14 @@ impl Script {
         ancestors.take_while(|it| place(&it.environment).as_ref() == Some(&ours)).last()
     }
 
+    /// The variables that it has set for this process, and that may tell its cases apart.
+    pub fn variables(&self) -> Vec<[String; 2]> {
+        variables_of_case()
+            .into_iter()
+            .filter(|[name, value]| self.environment.get(name) != Some(value))
+            .collect()
+    }
+
     /// The working folder and the store, as far as the script has changed them for this process.
     pub fn changes(&self) -> [Option<PathBuf>; 2] {
         let first_folder = self.environment.get("PWD").and_then(|it| fs::canonicalize(it).ok());
@@ -38,6 +46,12 @@ impl Script {
         let store = env::var("COSCATTER_STORE").ok().and_then(|now| change(now.trim().as_ref(), first_store));
         [folder, store]
     }
+}
+
+/// Those that this process was started with. Programs and their libraries set others for each rank.
+pub(crate) fn variables_of_case() -> Vec<[String; 2]> {
+    let given = Variables::of_process("self").unwrap_or_default();
+    given.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
 }
 
 /// Gives nothing if the paths are the same, and only the part below `first` if there is one: machines may differ in the rest.

@@ -10,11 +10,13 @@ mod used;
 pub use crate::os::notes::remove_stale_ids;
 
 use crate::bootstrap::config::{Config, is_broadcast_copy};
-use crate::bootstrap::launchers::{Script, change, lasting_name, launched_process, start_id};
+use crate::bootstrap::launchers::{
+    Script, change, lasting_name, launched_process, start_id, variables_of_case,
+};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::{Applicant, Attempt};
-use coscatter_base::WorldId;
+use coscatter_base::{WorldId, WorldStage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt::Debug;
@@ -81,7 +83,15 @@ impl Joining {
             );
             return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
-        id.earlier_runs = runs::earlier(config);
+        id.stage = match start.marks.job {
+            Some(job) => WorldStage::Replacing(job),
+            None if config.world.is_some() => WorldStage::Unknown,
+            None => WorldStage::Beginning {
+                earlier_runs: runs::earlier(config).map(|it| it.all),
+                variables: [script.as_ref().map(Script::variables).unwrap_or_default(), variables_of_case()]
+                    .map(|it| keyed(&it)),
+            },
+        };
         id.launch = start.name.as_ref().map(|it| keyed(it));
         id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
             Some(written) => Some(keyed(&written)),
@@ -91,7 +101,7 @@ impl Joining {
             [id.allocation, id.folder] =
                 [&start.marks.allocation, &start.marks.folder].map(|it| it.as_ref().map(|it| keyed(it)));
         }
-        joining.command = start.marks.command_of(config.rank).map(|it| keyed(&it));
+        joining.command = start.marks.command_of(config.rank, config.world.is_some()).map(|it| keyed(&it));
         let in_launch = keyed(&(&start.launch, place, name));
         let this_use = keyed(&(in_launch, config.restarts));
         joining.is_one_of_several |=
@@ -112,11 +122,12 @@ fn applicant(config: &Config, name: u64) -> Applicant {
     let is_resized_in_place = !count(&config.store, 0, 0).is_first && is_first_of_size && config.resize;
     let is_compared = config.store.is_some() && config.enclosing.is_launched && !is_resized_in_place;
     let attempt = is_compared.then(launched_process).flatten().and_then(|pid| {
-        let case = digest((name, runs::earlier(config).unwrap_or(0)));
+        let earlier = runs::earlier(config).unwrap_or_default();
+        let cases = [digest((name, earlier.all)), digest((name, earlier.alike))];
         let by_ours =
             config.start.as_ref().and_then(|it| Some(digest((&it.launch, it.place?, it.restarts?))));
         let (start, start_id) = (digest(lasting_name(&pid)?), by_ours.or_else(|| start_id().map(digest)));
-        let attempt = Attempt { start, start_id, name: case, restarts: config.restarts };
+        let attempt = Attempt { start, start_id, cases, restarts: config.restarts };
         let store = std::path::absolute(config.store.as_ref()?).ok()?;
         Some((attempt, used::notes_of(&pid).note(digest((store, config.rank, name)))))
     });

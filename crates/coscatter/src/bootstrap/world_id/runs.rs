@@ -9,8 +9,8 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-/// A script leaves no more notes than this, at two a run. Its later runs are not compared.
-const MOST_NOTES: usize = 128;
+/// A script leaves no more notes than this, at four a run. Its later runs are not compared.
+const MOST_NOTES: usize = 256;
 /// How many earlier tries are looked at.
 const MOST_TRIES: u32 = 16;
 /// Runs that differ in one of these are not confused.
@@ -18,8 +18,16 @@ const SETTINGS: [&str; 4] = ["COSCATTER_RANK", "COSCATTER_SIZE", "COSCATTER_JOB"
 
 static THIS_RUN: OnceLock<Run> = OnceLock::new();
 
+/// How often the script has run the command before.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Earlier {
+    pub all: u8,
+    /// A digest of the variables that it has set for this run, and the runs with those.
+    pub alike: (u64, u8),
+}
+
 struct Run {
-    earlier: u8,
+    earlier: Earlier,
     /// The launcher's rank for the process.
     rank: usize,
     restarts: u32,
@@ -44,7 +52,7 @@ fn count() -> Option<Run> {
     if env::var_os("COSCATTER_WORLD").is_some_and(|it| !it.is_empty()) {
         return None;
     }
-    let Launched { pid, rank, id, .. } = Launched::innermost()?;
+    let Launched { pid, rank, id, variables, .. } = Launched::innermost()?;
     let notes = Notes::of(&pid, &format!("runs-{}", started_at(&pid)?));
     if notes.count() >= MOST_NOTES {
         return None;
@@ -54,6 +62,13 @@ fn count() -> Option<Run> {
     let command = (super::usual(super::command(words)), env::current_dir().ok(), SETTINGS.map(env::var_os));
     let command = super::digest((command, rank, id));
     let restarts = env::var("COSCATTER_RESTARTS").ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0_u32);
+    let variables = super::digest(variables);
+    let [all, alike] = [None, Some(variables)].map(|it| add_run(&notes, &pid, (command, it), restarts));
+    Some(Run { earlier: Earlier { all: all?, alike: (variables, alike?) }, rank, restarts })
+}
+
+/// Notes a run of `command` by the script `pid`, and counts the earlier ones.
+fn add_run(notes: &Notes, pid: &str, command: (u64, Option<u64>), restarts: u32) -> Option<u8> {
     let note =
         |restarts: u32, nth: u8, by: Option<u32>| notes.note(super::digest((command, restarts, nth, by)));
     // A process that executes itself again finds its own note.
@@ -66,11 +81,11 @@ fn count() -> Option<Run> {
     }
     // A later try is of the last case that has had an earlier one.
     let tried = (restarts.saturating_sub(MOST_TRIES)..restarts).filter_map(|at| runs(at)?.checked_sub(1));
-    Some(Run { earlier: tried.fold(nth, u8::max), rank, restarts })
+    Some(tried.fold(nth, u8::max))
 }
 
 /// Gives nothing for a named world, or if the program has chosen its rank or counts its tries itself.
-pub(super) fn earlier(config: &Config) -> Option<u8> {
+pub(super) fn earlier(config: &Config) -> Option<Earlier> {
     // A static library's object is linked only if something refers to it.
     std::hint::black_box(&AT_LOAD);
     let run = THIS_RUN.get()?;

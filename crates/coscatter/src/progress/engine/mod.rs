@@ -74,7 +74,9 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let opened =
         is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds)).transpose()?;
     let observer = boxed(|| Observer::new(config, &key))?;
-    let net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
+    let traits = config.start.as_ref().map(|it| it.marks.traits.keyed(&key)).unwrap_or_default();
+    let mut net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
+    net.launch_traits = traits;
     set_going(config, settings, joining, Parts { opened, observer, net, subscriber, clock, wall_clock })
 }
 
@@ -113,6 +115,9 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let Joining { id: world, is_one_of_several, command, .. } = *joining;
     // A default store is started again only by the command that its launcher has printed.
     let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
+    // A replacement that has joined before goes on with the command that it inherited then.
+    let is_replacement = config.start.as_ref().is_some_and(|it| it.marks.job.is_some());
+    let command = command.filter(|_| !(has_history && is_replacement));
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;

@@ -1,0 +1,17 @@
+# A script that passed over its first case took the next to the other ranks
+
+**Found by** the check of how jobs start.
+
+**How it showed.** Each rank ran `VALUE=1 ./app; VALUE=10 ./app`, and one left out the first. The sum was 11, for 2 and for 20.
+
+**Cause.** A world's default name has the arguments and no variables, and [the count of runs](bug-first-join-of-unnamed-cases.md) can't see one that never began.
+
+**Fix.** Ranks begin a world without a name only if their scripts have set the same variables for the program. Those that place a rank do not count (`launchers/ambient.rs`). Ranks that differ warn at once, say what to set, and wait out the join, since either may be ahead.
+
+Ranks whose variables are all equal join too. Without that, a script that used `exec` on only some ranks kept them apart.
+
+A running world does not compare them: a script may set others for a restart, and that must go on.
+
+**Test.** `test_a_rank_whose_script_passes_over_its_very_first_case_is_not_summed_with_the_others`.
+
+**Cost.** `SEED=$RANK ./app` looks the same. Such a wrapper needs `exec`, or a `COSCATTER_WORLD`.
