@@ -52,6 +52,19 @@ pub enum DiskRequest {
     ReleaseAnnexed,
     /// Remove these blocks from the stores that were annexed.
     DropAnnexed(Vec<BlockId>),
+    /// Use the file of spilled sums.
+    Spill(SpillRequest),
+}
+
+/// A request about a scratch file, which is never synced and which no restart finds.
+#[derive(Clone, Debug)]
+pub enum SpillRequest {
+    /// Write these bytes at this offset.
+    Write(u64, Bytes),
+    /// Read so many bytes at this offset.
+    Read(u64, usize),
+    /// Give back its room. This has no answer.
+    Drop,
 }
 
 /// A store beside a rank's own, which that rank has locked and verified.
@@ -116,6 +129,8 @@ pub struct Batch {
 pub enum DiskReply {
     /// Answers [`DiskRequest::Save`] and [`DiskRequest::SaveAnnexed`].
     Saved(Result<(), String>),
+    /// Answers [`DiskRequest::Spill`] with the bytes that were read, if any.
+    Spilled(Result<Bytes, String>),
     /// Answers [`DiskRequest::Flush`].
     Flushed(BlockId, Result<(), String>),
     /// Answers [`DiskRequest::Seal`].

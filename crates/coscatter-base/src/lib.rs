@@ -23,7 +23,7 @@ pub use codec::Malformed;
 pub use commit_state::{CheckpointRecord, CheckpointSpec, CommitState, Outcome, Record};
 pub use disk::{
     AnnexedStore, BATCH_BYTES, Batch, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore,
-    SHORT_BATCH_BYTES,
+    SHORT_BATCH_BYTES, SpillRequest,
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};

@@ -1,6 +1,6 @@
 //! The pools and tables that outlast a round.
 
-use crate::combine::Recycler;
+use crate::combine::{Recycler, Spill};
 use crate::flow::accumulators::Accumulators;
 use crate::source::Kept;
 use coscatter_channel::Buffers;
@@ -14,6 +14,8 @@ pub struct Workspace {
     pub(crate) messages: Buffers,
     pub(crate) source: Kept,
     pub(crate) accumulators: Accumulators,
+    /// The sums that wait on the disk.
+    pub spill: Box<Spill>,
     /// The memory of expired blocks.
     pub recycler: Recycler,
     /// Whether the last scatter [was wide](crate::Exchange::is_wide). It decides the ways of the next one's counts, so all ranks must agree.
@@ -28,6 +30,7 @@ impl Workspace {
             messages,
             source: Kept::default(),
             accumulators: Accumulators::default(),
+            spill: Box::default(),
             recycler: Recycler::default(),
             follows_wide_round: false,
         }

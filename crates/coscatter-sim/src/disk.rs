@@ -4,7 +4,8 @@ use crate::agenda::Draw;
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
 use coscatter_base::{
-    AnnexedStore, Batch, BlockId, DiskReply, DiskRequest, Location, OtherStore, Outcome, Rank, Round, mix,
+    AnnexedStore, Batch, BlockId, DiskReply, DiskRequest, Location, OtherStore, Outcome, Rank, Round,
+    SpillRequest, mix,
 };
 use coscatter_control::history::state::Timeline;
 use coscatter_control::restored_state;
@@ -92,6 +93,7 @@ pub struct Disk {
     /// Removals are not synced, so a power loss can bring these back.
     removed: Vec<(BlockId, Rc<[Bytes]>)>,
     backups: Vec<Image>,
+    spilled: BTreeMap<u64, Bytes>,
     /// The stores on its machine that no rank has as its own, and those of them that it has annexed.
     pub beside: Rc<RefCell<BTreeMap<Rank, Image>>>,
     pub annexed: Vec<Rank>,
@@ -117,6 +119,7 @@ impl Disk {
             Some(
                 DiskRequest::Append(..)
                     | DiskRequest::Flush(_)
+                    | DiskRequest::Spill(_)
                     | DiskRequest::Remove(_)
                     | DiskRequest::Discard(_)
                     | DiskRequest::Load(_, 1..)
@@ -138,6 +141,17 @@ impl Disk {
             DiskRequest::Flush(id) => {
                 let has_failed = matches!(self.drafts.get(&id), Some(None));
                 Some(DiskReply::Flushed(id, if has_failed { Err(error()) } else { Ok(()) }))
+            }
+            DiskRequest::Spill(SpillRequest::Write(start, bytes)) => {
+                self.spilled.extend(sound.then_some((start, bytes)));
+                Some(DiskReply::Spilled(sound.then(Bytes::new).ok_or_else(error)))
+            }
+            DiskRequest::Spill(SpillRequest::Read(start, _)) => {
+                Some(DiskReply::Spilled((!failing).then(|| self.spilled[&start].clone()).ok_or_else(error)))
+            }
+            DiskRequest::Spill(SpillRequest::Drop) => {
+                self.spilled.clear();
+                None
             }
             DiskRequest::Remove(id) => {
                 self.drafts.remove(&id);

@@ -31,7 +31,7 @@ pub(crate) struct Budget {
     pub slot_bytes: u64,
     /// The binary places that such a table has room for. It lists the few terms that lie beyond them.
     pub places: Range<u32>,
-    /// A merger that holds more packs its sums. Only an input that is read once can bring it there.
+    /// A merger that holds more packs its sums, or spills them. Only an input that is read once can bring it there.
     pub most_merger_bytes: usize,
 }
 

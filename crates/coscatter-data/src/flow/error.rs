@@ -10,6 +10,8 @@ pub enum ExchangeError {
     Malformed(Malformed),
     /// So many bytes could not be had.
     NoMemory(usize),
+    /// Sums could not be spilled, or read back.
+    Disk(String),
     /// The array has more tiles than can be numbered. This rank owns its largest block.
     TooLarge(Rank),
     /// The caller's input is wrong.
@@ -59,6 +61,7 @@ impl ExchangeError {
             ExchangeError::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
             ExchangeError::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
             ExchangeError::TooLarge(rank) => Fault::BadInput { rank, what: BadInput::layout_too_large() },
+            ExchangeError::Disk(error) => Fault::Disk { rank, error: Fault::brief(&error) },
             ExchangeError::Withdrawn => Fault::GaveUp { rank },
             ExchangeError::BadInput(what) => Fault::BadInput { rank, what },
         }

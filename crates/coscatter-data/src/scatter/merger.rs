@@ -9,9 +9,11 @@
 //!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
+mod packing;
+
 use super::owner::Owner;
 use super::thin::{self, Thin};
-use crate::combine::{Accumulator, Entry, PackedSums, Piece, Run, Write};
+use crate::combine::{Accumulator, Entry, PackedSums, Piece, Place, Run, Spill, Write};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget::LISTED_SLOT_BYTES;
 use crate::flow::context::{Context, QUANTUM};
@@ -34,8 +36,6 @@ const _: () =
     assert!(2 * size_of::<Entry>() <= SLOTS_A_LISTED_ENTRY * LISTED_SLOT_BYTES, "a list may be half empty");
 /// A shorter list would soon be moved.
 const FIRST_LISTED_ENTRIES: usize = 64;
-/// With less than one part in so many of the room for their logs, packed sums would be unpacked for every few entries.
-const PARTS_OF_ROOM_A_LOG: usize = 16;
 
 /// So many values of thin tiles make one piece. They are given by their places if those take under a bit for each value between.
 const THIN_PIECE_VALUES: usize = 4 << 10;
@@ -85,6 +85,8 @@ struct Open {
     table: Option<Accumulator>,
     /// In the place of both, once it has been [packed](Merger::pack).
     packed: Option<Box<PackedSums>>,
+    /// The last record of its further sums on the disk.
+    spilled: Place,
     usage: Use,
     entries: usize,
     counted: u64,
@@ -97,6 +99,7 @@ pub(super) struct Tools<'a> {
     pub outbox: &'a mut Outbox,
     pub accumulators: &'a mut Accumulators,
     pub owner: &'a mut Owner,
+    pub spill: &'a mut Spill,
 }
 
 #[derive(Default)]
@@ -270,6 +273,7 @@ impl Merger {
             listed,
             table,
             packed: None,
+            spilled: Place::default(),
             usage: Use::Own,
             entries: bucket.width,
             counted: 0,
@@ -313,8 +317,11 @@ impl Merger {
         (tally, inbox, may_lead): (&Tally, &mut Inbox, bool),
         tools: &mut Tools,
     ) -> Result<bool, ExchangeError> {
+        if let Some(error) = tools.spill.error() {
+            return Err(ExchangeError::Disk(error.into()));
+        }
         let mut effort = 0;
-        while effort < 2 * QUANTUM && !self.is_done(context) {
+        while effort < 2 * QUANTUM && !self.is_done(context) && !tools.spill.is_busy() {
             let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
             let remote_end = if may_lead { band } else { next };
             let has_oldest_sweep = self.has_oldest_sweep(context, tally, inbox)?;
@@ -355,6 +362,7 @@ impl Merger {
         if let Some((turn @ Turn { position, .. }, _)) = inbox.first(local_end, local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
             while effort < QUANTUM
+                && !tools.spill.is_busy()
                 && let Some(entries) = inbox.take(context, turn, QUANTUM)?
             {
                 effort +=
@@ -502,6 +510,7 @@ impl Merger {
             listed: Vec::new(),
             table: None,
             packed: None,
+            spilled: Place::default(),
             usage: Use::Merging,
             entries: 0,
             counted: 0,
@@ -532,29 +541,9 @@ impl Merger {
             tools.accumulators.free_mergers_spares();
         }
         while self.held_bytes - self.waiting_bytes > most {
-            effort += self.pack(context, tools.accumulators)?;
+            effort += self.pack(context, tools)?;
         }
         Ok(effort)
-    }
-
-    /// Packs the bucket that gains most by it, unless the packed sums alone nearly fill the room. Gives the effort.
-    ///
-    /// A log counts twice, or it would have to outgrow the tables, and the least shortage would do away with them all.
-    fn pack(&mut self, context: &Context, accumulators: &mut Accumulators) -> Result<usize, ExchangeError> {
-        let unpacked_bytes: usize = self.open.values().map(Open::unpacked_bytes).sum();
-        let open =
-            self.open.values_mut().max_by_key(|it| it.unpacked_bytes() << u8::from(it.packed.is_some()));
-        let open = open.filter(|_| unpacked_bytes > context.budget.most_merger_bytes / PARTS_OF_ROOM_A_LOG);
-        let open = open.ok_or(ExchangeError::NoMemory(self.held_bytes))?;
-        let bytes_before = open.bytes();
-        let packed = PackedSums::of(open.table(context, accumulators)?, &mut self.run)?;
-        open.table.take().into_iter().for_each(|table| accumulators.put(context, table, open.usage, false));
-        accumulators.free_mergers_spares();
-        (open.packed, open.listed, open.usage) = (Some(packed.into()), Vec::new(), Use::Merging);
-        (open.entries, open.compact_at) =
-            (open.entries.max(open.bucket.width / SLOTS_A_LISTED_ENTRY), usize::MAX);
-        self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
-        Ok(bytes_before / 4)
     }
 
     /// Finishes some thin tiles from key `first` on and before `end`, in one table with a slot for each cell written.
@@ -589,6 +578,9 @@ impl Merger {
     /// Finishes one bucket of the oldest sweep, or some thin tiles, or closes that sweep.
     fn finish(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
         self.has_finished_any = true;
+        if let Some(effort) = self.make_room_for_results(context, tools)? {
+            return Ok(effort);
+        }
         let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
         let next =
             self.open.iter().next().map(|(&key, open)| (key, open.bucket.width)).filter(|it| it.0 < end);
@@ -602,6 +594,12 @@ impl Merger {
                 self.open_tiles(context, tools, &writes)?;
             }
             (None, _) => {}
+        }
+        if let Some(open) = next.and_then(|it| self.open.get_mut(&it.0)).filter(|it| !it.spilled.is_empty()) {
+            self.held_bytes -= open.bytes();
+            open.read_back(context, tools, &mut self.run)?;
+            self.held_bytes += open.bytes();
+            return Ok(self.run.entries());
         }
         let first = next.and_then(|_| self.open.first_entry());
         let Some(mut open) = first.map(|first| first.remove()) else {

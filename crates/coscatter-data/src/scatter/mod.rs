@@ -299,7 +299,8 @@ impl Exchange {
         let has_time = self.source.is_early && !worked && inboxes[Stage::Merger].has_heard_all();
         if (context.is_planned || has_time) && !self.source.has_own_tables() {
             merger.is_due |= outbox.link.is_fast || forwarder.is_asked();
-            let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
+            let tools =
+                &mut Tools { outbox, accumulators, owner: &mut self.owner, spill: &mut workspace.spill };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
         forwarder.answer(context, outbox, merger.oldest());

@@ -470,7 +470,7 @@ impl Judge {
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
             Fault::Disk { rank, .. } => self.bad_disks.contains(rank),
-            Fault::OutOfMemory { .. } if self.scenario.read_once => {
+            Fault::OutOfMemory { .. } if self.scenario.read_once && !self.scenario.is_stored() => {
                 let batches = calls.values().filter_map(|(_, call)| match call {
                     Submission::Scatter(_, batch) => Some(&**batch),
                     _ => None,

@@ -28,6 +28,7 @@ mod quarantine;
 mod restore;
 mod serving;
 mod slot;
+mod spill;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -86,6 +87,7 @@ pub(crate) struct Store {
     vacated: Vec<Vacated>,
     /// Requests to read all files again that have no answer yet.
     rereads: usize,
+    spill: spill::SpillFile,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -124,6 +126,7 @@ impl Store {
                 annexed: Vec::new(),
                 vacated: Vec::new(),
                 rereads: 0,
+                spill: Default::default(),
                 files,
                 state,
                 quarantine,
@@ -335,6 +338,11 @@ impl Store {
                         self.ousted_by.get_or_insert(SUPERSEDED);
                     }
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
+                }
+                DiskRequest::Spill(request) => {
+                    if let Some(answer) = self.spill.carry_out(&self.folder, request) {
+                        reply(DiskReply::Spilled(answer.map_err(|error| self.explain(&error))));
+                    }
                 }
                 DiskRequest::Flush(id) => {
                     let flushed = self.files.flush(&self.folder, id);

@@ -22,9 +22,18 @@ fn memory_stays_within_its_bound_when_an_accumulation_is_many_times_the_budget()
 
 #[test]
 fn terms_a_hundred_binades_apart_on_a_large_block_are_exact_and_within_the_memory_bound() {
+    accumulate_wide(100);
+}
+
+#[test]
+fn terms_of_any_sizes_on_a_large_block_are_exact_and_within_the_memory_bound() {
+    accumulate_wide(2000);
+}
+
+fn accumulate_wide(binades: u64) {
     const BLOCK: u64 = 1 << 19;
     let job = Job::start(&[1, 1], &[("COSCATTER_BUDGET", "16MiB"), ("COSCATTER_KEEP", "2")]);
-    job.order(&job.all(), Order::AccumulateWide(BLOCK));
+    job.order(&job.all(), Order::AccumulateWide(BLOCK, binades));
     for got in job.all().into_iter().map(|rank| job.got(rank)) {
         let Got::Memory { grown_bytes, bound_bytes, sum } = got else { panic!("{got:?}") };
         assert!(grown_bytes <= bound_bytes && sum == 2 * BLOCK, "{got:?}");

@@ -10,7 +10,7 @@ use crate::workspace::Workspace;
 use bytes::Bytes;
 use coscatter_base::{
     Bug, Cells, Durability, EpochId, HostName, Incarnation, Input, JobConfig, Layout, MemberInfo, Op, Policy,
-    Rank, Roster, Round, Settings, Spec, Stats, Type, Writes, mix,
+    Rank, Roster, Round, Settings, Spec, SpillRequest, Stats, Type, Writes, mix,
 };
 use coscatter_channel::{Buffers, Lane, Topic};
 use coscatter_os::Region;
@@ -139,6 +139,8 @@ pub struct Member {
     early: Vec<(Rank, Bytes)>,
     /// Its last turn did nothing, and nothing has happened to it since. So it gets no turn, as in an engine.
     pub is_idle: bool,
+    /// The records on its disk, by where they begin.
+    pub spilled: BTreeMap<u64, Bytes>,
 }
 
 pub struct Running {
@@ -194,7 +196,14 @@ impl Running {
             };
             let (name, call) = ((EpochId(1), Round(1)), (deposit, job.may_start_early));
             let exchange = Exchange::new((&settings, roster.clone()), name, call, &mut workspace).unwrap();
-            Member { exchange, workspace, inbox: BTreeMap::new(), early: Vec::new(), is_idle: false }
+            Member {
+                exchange,
+                workspace,
+                inbox: BTreeMap::new(),
+                early: Vec::new(),
+                is_idle: false,
+                spilled: BTreeMap::new(),
+            }
         };
         let members = (0..).zip(workspaces).map(member).collect();
         let job_config =
@@ -263,7 +272,7 @@ impl Running {
             Link::Changing => self.below(2) == 0,
             link => matches!(link, Link::Fast),
         };
-        let Member { exchange, workspace, .. } = &mut self.members[me.index()];
+        let Member { exchange, workspace, spilled, .. } = &mut self.members[me.index()];
         is_busy |= exchange.work(
             workspace,
             Conditions {
@@ -275,6 +284,14 @@ impl Running {
             },
         )?;
         while exchange.poll_store().is_some() {}
+        if let Some(request) = workspace.spill.poll() {
+            is_busy = true;
+            workspace.spill.answered(Ok(match request {
+                SpillRequest::Write(start, bytes) => spilled.insert(start, bytes).unwrap_or_default(),
+                SpillRequest::Read(start, _) => spilled[&start].clone(),
+                SpillRequest::Drop => unreachable!("only a node ends a round's spill"),
+            }));
+        }
         if let Some(source_report) = exchange.take_source_report() {
             (self.awaited, self.needs_plan) = (self.awaited - 1, self.needs_plan | source_report.needs_plan);
             self.plan.exponents.merge(source_report.exponents);

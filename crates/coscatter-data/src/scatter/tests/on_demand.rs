@@ -114,9 +114,41 @@ fn sums_of_such_an_input_whose_tables_would_not_fit_the_bound_are_packed_and_sta
     }
 }
 
+fn start_once_with_disks(job: Job) -> Running {
+    let mut running = start_once(job, |_| {});
+    running.members.iter_mut().for_each(|it| it.workspace.spill.has_disk = true);
+    running
+}
+
+#[test]
+fn sums_of_such_an_input_that_would_not_fit_packed_are_spilled_and_stay_exact() {
+    for seed in 0..6 {
+        let (binades, cells) = ([200, 2000][seed % 2], [90_000, 300_000][seed / 2 % 2]);
+        let (link, moves) = ([Link::Fast, Link::Slow, Link::Changing][seed / 2], seed % 3 == 0);
+        let job = Job { writes: |_| 150_000, cells, binades, link, moves, seed: seed as u64, ..USUAL };
+        let bound = job.budget_bytes + 5 * 8 * job.layout().largest_block();
+        let all = start_once_with_disks(job).finish().0;
+        assert!(all.iter().all(|stats| stats.peak_buffer_bytes <= bound), "{job:?}");
+    }
+}
+
+#[test]
+fn a_spilled_sum_that_the_disk_has_changed_fails_the_round() {
+    let job = Job { writes: |_| 150_000, cells: 300_000, binades: 2000, ..USUAL };
+    let mut is_changed = false;
+    let ended = start_once_with_disks(job).settle(&mut |running, _| {
+        if !is_changed && let Some(record) = running.members[0].spilled.get_mut(&0) {
+            let mut bytes = record.to_vec();
+            bytes[record.len() / 2] ^= 1;
+            (*record, is_changed) = (bytes.into(), true);
+        }
+    });
+    assert!(matches!(ended, Err(ExchangeError::Disk(_))), "{ended:?}");
+}
+
 #[test]
 #[should_panic(expected = "stops: NoMemory")]
-fn known_issue_such_an_input_lacks_memory_for_wide_sums_that_arrays_commit() {
+fn known_issue_without_a_disk_such_an_input_lacks_memory_for_wide_sums_that_arrays_commit() {
     let job = Job { writes: |_| 150_000, cells: 300_000, binades: 2000, ..USUAL };
     assert!(job.start().settle(&mut |_, _| {}).is_ok());
     start_once(job, |_| {}).finish();

@@ -50,17 +50,20 @@ pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, 
     growth(world, &all.finish()?, before)
 }
 
-pub fn accumulate_wide(world: &World, block: u64) -> Result<Got, Error> {
+pub fn accumulate_wide(world: &World, block: u64, binades: u64) -> Result<Got, Error> {
     let (before, layout) = (status_bytes("VmRSS"), Layout::blocks(block * world.size() as u64, world.size()));
-    let wide = |bits: u64| f64::from_bits((973 + bits % 100) << 52 | bits >> 12);
+    // Those of all ranks together then have more digits than the bound has room for.
+    let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
+    let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
     let round = || {
         let mut all = world.accumulate(&layout, Sum, Options::new())?;
         for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
             for first in (0..layout.cells()).step_by(1024) {
                 let cells: [u64; 1024] =
                     std::array::from_fn(|at| (first + at as u64) * 7919 % layout.cells());
-                let term =
-                    |cell| if nth == 0 { 1.0 } else { sign * wide(coscatter_base::mix(4 * cell + nth)) };
+                let term = |cell| {
+                    if nth == 0 { 1.0 } else { sign * wide(coscatter_base::mix(4 * cell + nth + salt)) }
+                };
                 all.add(&cells, &cells.map(term))?;
             }
         }

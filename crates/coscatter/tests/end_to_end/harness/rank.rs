@@ -61,8 +61,8 @@ pub enum Order {
     Deposit(usize),
     /// Adds them to an accumulation, and says the same.
     Accumulate(usize),
-    /// The same for blocks of so many cells, each of which gets terms that lie far apart and add up to one from each rank.
-    AccumulateWide(u64),
+    /// The same for blocks of so many cells, each of which gets terms that lie so many binades apart and add up to one from each rank.
+    AccumulateWide(u64, u64),
     /// Makes these rounds, and says the same.
     Flood(Flood),
     /// Calls from so many threads, and says the same.
@@ -243,7 +243,7 @@ impl Caller {
                 storm.run(&self.world, || send(&self.line, &Got::Done).unwrap()).map(Got::Touched)
             }
             Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
-            Order::AccumulateWide(block) => peak::accumulate_wide(&self.world, block),
+            Order::AccumulateWide(block, binades) => peak::accumulate_wide(&self.world, block, binades),
             Order::Accumulate(writes) => peak::accumulate(&self.world, &self.layout, writes),
             Order::Crowd(threads) => peak::crowd(&self.world, &self.layout, threads),
             Order::ReadPast(round, threads) => {
