@@ -13,3 +13,13 @@ A first fix guessed: whole fields if their number was no multiple of the boxes',
 **Cost.** Such a rank begins its round up to two trips along the tree later. Not measured.
 
 **Tests.** `as_many_flat_fields_as_empty_boxes_count_as_whole_fields`, which was an expected failure, and `a_rank_without_items_takes_the_number_and_type_of_the_fields_from_the_others_but_no_more`.
+
+## Other misreadings of a call's arrays
+
+**Found by** a tester of the clients, and by reading.
+
+Python's `combine("sum", flat, [a, b])` was refused, since all fields were split or none. And the padded array of an empty box was taken for a second field if it was as long as the other box's.
+
+**Fix.** Python says of each array which it is. Elsewhere, arrays that fit both readings are refused, with the two ways out.
+
+**Tests.** `a_halo_takes_a_flat_field_beside_one_with_an_array_for_each_box` in `bindings/tests/programs/outcomes.py`, which fails without the fix, and `a_padded_empty_box_that_could_be_a_second_field_is_refused`, which was not run without it.

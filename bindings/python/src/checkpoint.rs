@@ -1,7 +1,7 @@
 //! From the arguments of `checkpoint` and `restore` to the library's bytes. `coscatter/_items.py` judges the arrays.
 
 use crate::arrays::unmasked;
-use crate::errors::usage;
+use crate::errors::{is_outcome, unless_unfit, usage};
 use crate::read_only::ReadOnly;
 use crate::results::Commit;
 use crate::round::{Argument, Keywords};
@@ -83,10 +83,14 @@ pub(crate) fn take(
     // A NumPy integer has a method that is called `round`.
     let number =
         |named: Bound<'_, PyAny>| named.extract().or_else(|_| named.getattr("round")?.extract()).map(Round);
-    let rounds =
-        rounds.try_iter().and_then(|all| all.map(|named| number(named?)).collect::<PyResult<Vec<_>>>());
-    let rounds =
-        rounds.map_err(|_| usage("rounds must be a list of results, commits or numbers of rounds"))?;
+    let unfit = || usage("rounds must be a list of results, commits or numbers of rounds");
+    let named = match unless_unfit(py, rounds.try_iter())?.ok_or_else(unfit)?.collect::<PyResult<Vec<_>>>() {
+        // The iterable has waited for a round. That outcome is its caller's, as if it had made a list first.
+        Err(outcome) if is_outcome(py, &outcome)? => return Ok(Err(outcome)),
+        named => named?,
+    };
+    let rounds = named.into_iter().map(|it| unless_unfit(py, number(it))?.ok_or_else(unfit));
+    let rounds = rounds.collect::<PyResult<Vec<_>>>()?;
     let plain = if items.is_instance_of::<PyBytes>() { items.clone() } else { unmasked(items, "items")? };
     let (bytes, item_bytes): (Bound<'_, PyArray1<u8>>, Option<usize>) =
         py.import("coscatter._items")?.call_method1("to_save", (plain,))?.extract()?;

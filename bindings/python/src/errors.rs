@@ -82,6 +82,14 @@ pub(crate) fn is_complaint(py: Python<'_>, error: &PyErr) -> bool {
     !is_interrupt(py, error, None).unwrap_or(false)
 }
 
+/// Whether an exception tells of a round that has failed or is in doubt.
+pub(crate) fn is_outcome(py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+    let errors = py.import("coscatter._errors")?;
+    Ok([errors.getattr("RoundFailed")?, errors.getattr("InDoubt")?]
+        .iter()
+        .any(|class| error.is_instance(py, class)))
+}
+
 /// What a conversion gives, or none if it complains.
 pub(crate) fn unless_unfit<T>(py: Python<'_>, converted: PyResult<T>) -> PyResult<Option<T>> {
     converted.map(Some).or_else(|error| if is_complaint(py, &error) { Ok(None) } else { Err(error) })

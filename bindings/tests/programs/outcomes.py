@@ -133,6 +133,23 @@ def an_interrupted_call_takes_over_the_number_of_a_cancelled_one(world):
         world.outcome(named)
 
 
+def a_checkpoint_passes_on_the_failure_that_its_iterable_of_rounds_has_met(world):
+    begun = [world.begin(Layout.blocks(2, 2), "sum", [0], [1.0], tag=world.rank)]
+    with pytest.raises(RoundFailed) as failure:
+        world.checkpoint(0, (it.wait() for it in begun), b"")
+    assert failure.value.fault == "mismatch"
+    with pytest.raises(RoundFailed) as failure:
+        world.checkpoint(0, (1 // it for it in [0]), b"")
+    assert isinstance(failure.value.__cause__, ZeroDivisionError)
+
+
+def a_halo_takes_a_flat_field_beside_one_with_an_array_for_each_box(world):
+    grid = Layout.grid([4], [[[(0, 1)], [(1, 2)]], [[(2, 3)], [(3, 4)]]], periodic=True)
+    flat, listed = np.ones(6), [np.full(3, 2.0), np.full(3, 2.0)]
+    world.halo(grid, 1).combine("sum", flat, listed)
+    assert np.array_equal(flat, [1, 3, 1] * 2) and np.array_equal(listed, [[2, 6, 2]] * 2)
+
+
 def an_interrupted_question_is_answered_when_it_is_asked_again(world):
     for call, due in [
         (world.wants_checkpoint, False),

@@ -43,8 +43,8 @@ pub struct FieldMut<'a> {
     ty: Type,
     /// The numbers in an item, which are next to each other.
     parts: Parts,
-    /// It is known to be a whole field, and not the array of one box among several.
-    is_whole: bool,
+    /// Whether it is a whole field or the array of one box among several, if that is known.
+    is_whole: Option<bool>,
     /// Each one's extent, and its stride in bytes. None if they would leave the slice.
     axes: Option<Vec<(usize, isize)>>,
     values: PhantomData<&'a mut [u8]>,
@@ -66,7 +66,7 @@ impl<'a> FieldMut<'a> {
             && (shape.contains(&0) || last.is_some_and(|last| last < values.len()));
         let in_bytes = |(extent, stride): (_, usize)| (extent, stride.wrapping_mul(size_of::<T>()) as isize);
         let (first, axes) = (values.as_mut_ptr().cast(), fits.then(|| axes().map(in_bytes).collect()));
-        FieldMut { first, ty: T::TYPE, parts: Parts::Untyped, is_whole: false, axes, values: PhantomData }
+        FieldMut { first, ty: T::TYPE, parts: Parts::Untyped, is_whole: None, axes, values: PhantomData }
     }
 
     /// Items of such `parts`, with an extent and a stride in bytes for each of the `axes`.
@@ -75,14 +75,14 @@ impl<'a> FieldMut<'a> {
     /// Every item can be read and written while this lives. They need not be aligned.
     #[doc(hidden)] // For the bindings.
     pub unsafe fn from_raw(first: *mut u8, (ty, parts): (Type, Parts), axes: Vec<(usize, isize)>) -> Self {
-        FieldMut { first, ty, parts, is_whole: false, axes: Some(axes), values: PhantomData }
+        FieldMut { first, ty, parts, is_whole: None, axes: Some(axes), values: PhantomData }
     }
 
-    /// Says whether it is known to be a whole field.
+    /// Says whether it is a whole field.
     #[doc(hidden)] // For Python, whose lists show which arrays make a field.
     #[must_use]
     pub fn whole(self, is_whole: bool) -> Self {
-        FieldMut { is_whole, ..self }
+        FieldMut { is_whole: Some(is_whole), ..self }
     }
 
     /// The type of its items.
@@ -141,6 +141,27 @@ impl Column {
 }
 
 impl Shape {
+    /// An array for each box of each field, unless `all` are those already.
+    fn arrays_in<'a>(&self, all: &'a [FieldMut]) -> Result<Option<Vec<FieldMut<'a>>>, String> {
+        let mut arrays = Vec::new();
+        for alike in all.chunk_by(|a, b| a.is_whole == b.is_whole).filter(|_| self.arrays.len() > 1) {
+            let fits = |(nth, it): (usize, &FieldMut)| {
+                it.axes.as_ref().is_some_and(|axes| self.check(nth % self.arrays.len(), axes).is_ok())
+            };
+            let fit_boxes = alike[0].is_whole != Some(true)
+                && alike.len().is_multiple_of(self.arrays.len())
+                && alike.iter().enumerate().all(fits);
+            match (self.split(alike, true).or_else(|| self.split(alike, false)), fit_boxes) {
+                (Some(parts), false) => arrays.extend(parts),
+                (Some(_), true) if alike[0].is_whole.is_none() => {
+                    return Err("its arrays fit both its boxes and whole fields; give an empty box an array with no items, or a flat field that box's ghosts".into());
+                }
+                _ => arrays.extend(alike.iter().map(|it| FieldMut { axes: it.axes.clone(), ..*it })),
+            }
+        }
+        Ok(Some(arrays).filter(|it| !it.is_empty()))
+    }
+
     /// If each field is one row that holds all its arrays, one after another: those arrays.
     fn split<'a>(&self, rows: &'a [FieldMut], pads_empty_boxes: bool) -> Option<Vec<FieldMut<'a>>> {
         let lengths = self.arrays.iter().map(|(extents, is_empty)| match *is_empty && !pads_empty_boxes {
@@ -150,7 +171,7 @@ impl Shape {
         // Where all arrays are empty, each would pass for a whole field.
         let may_be_rows = lengths.clone().any(|values| values > 0)
             || !rows.len().is_multiple_of(self.arrays.len())
-            || rows.iter().all(|it| it.is_whole);
+            || rows.iter().all(|it| it.is_whole == Some(true));
         (self.arrays.len() > 1 && may_be_rows).then_some(())?;
         let mut arrays = Vec::new();
         for row in rows {
@@ -235,7 +256,7 @@ impl<'a> Fields<'a> {
 
     pub(super) fn new(shape: &'a Shape, op: Option<Op>, all: &'a mut [FieldMut]) -> Result<Self, String> {
         let arrays = shape.arrays.len();
-        let parts = shape.split(all, true).or_else(|| shape.split(all, false));
+        let parts = shape.arrays_in(all)?;
         let all = parts.as_deref().unwrap_or(all);
         let Some(ty) = all.first().map(|it| it.ty) else { return Err("it gave no field".into()) };
         if !all.len().is_multiple_of(arrays) {

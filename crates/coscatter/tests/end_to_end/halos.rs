@@ -192,3 +192,15 @@ fn a_rank_without_items_takes_the_number_and_type_of_the_fields_from_the_others_
         assert!(matches!(error.fault(), Some(coscatter::Fault::Mismatch { .. })), "{error}");
     });
 }
+
+#[test]
+fn a_padded_empty_box_that_could_be_a_second_field_is_refused() {
+    job(&[1], |world| {
+        let grid = Layout::from_boxes([1, 2], [[[0..1, 0..2], [0..0, 0..4]]], Order::C, false).unwrap();
+        let halo = world.halo(&grid, [1, 1], [true; 2]).unwrap();
+        let error = halo.fill(&mut vec![vec![0; 12]; 2]).unwrap_err();
+        assert!(error.to_string().contains("fit both"), "{error}");
+        halo.fill([&mut vec![0; 12], &mut Vec::new()]).unwrap();
+        halo.fill(&mut vec![vec![0; 24]; 2]).unwrap();
+    });
+}
