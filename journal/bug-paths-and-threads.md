@@ -13,8 +13,8 @@ Each test failed without its fix.
 **Cost.** A store that was given as bytes is now at that path, and one that was made under their `repr` must be moved there. A disk that hangs holds a bare close which has no thread to spare for as long as it hangs.
 Starting a thread maps its stack's size once more, for a moment. Not measured. Another thread that takes that room just then can still cause the abort.
 
-## Open: a handler's exception beside a bad argument
+## A handler's exception beside a bad argument
 
 Python code runs while a bad argument's error is worded, and while it is told from a handler's. An exception that a handler raises there is dropped, and the round fails as *bad input*, as it would have.
 It is now raised, and no round is made, if it comes while the call's error is judged or worded. The two tests `test_no_signal_is_lost_while_...` show that.
-It is still dropped while a single conversion's complaint is made, which quotes the argument: `test_known_issue_no_signal_is_lost_while_a_bad_argument_is_quoted`.
+The same holds while a complaint quotes the argument or its dtype, where PyO3's formatting used to drop it. `test_no_signal_is_lost_while_a_bad_argument_is_quoted` was an expected failure.

@@ -20,7 +20,19 @@ Each other part would break programs or weaken a promise, to close entries that 
 | [Names that gfortran misreads](bug-08-fortran-components.md#what-no-library-can-mend) | Wrong numbers, which the program's own code gets too. The call is given the very bytes of a valid one. |
 | [`local` under limits on files](bug-40-python-copies.md#limits-on-files) | *No memory*. The round is whole, and `merge_into` and `read` give it. |
 | [A handler that has left no trace](bug-calls-out-of-step.md) | The round fails on all ranks, which stay in step. |
-| [A handler's exception beside a bad argument](bug-paths-and-threads.md#open-a-handlers-exception-beside-a-bad-argument) | The round fails on all ranks, as it had to. The handler has run, but its exception is gone. |
 | [A daemon thread in a call at the end](bug-daemon-thread-at-exit.md) | The process aborts, which is a crash like any other. |
 
 An argument's own error could still pass for a handler's, and so make no round. [A second look](second-look-stores-and-bindings.md#an-arguments-own-error-that-made-no-round) closed that.
+
+## Weighed again
+
+None of these was built.
+
+| entry | idea | why not |
+|---|---|---|
+| `local` | Give the block's own pages, protected against writes. | `np.add.at` ignores the read-only flag, and would crash the rank. |
+| `local` | Shared memory that needs no file or descriptor. | Linux maps it only shared, so a write would change the block. |
+| `local` | Lend the copy the bound's room for a round's work. | The program keeps it through the next round, which needs that room. |
+| a handler without a trace | Wrap the installed handlers during a call. | `signal.signal` replaces flags that the program or MPI has set, and an argument's own code would see the wrappers. |
+| a helper's large `begin` | Spool the input to the store before the return. | Every large `begin` would wait for a disk, and a bare job has none. |
+| floats that change size in mid-round | Take them, in place of *bad input*. | Their digits would exceed the planned tables. Only an input beyond the pool is refused so, and the checksums of its passes refuse any change already. Promise 19 has always allowed either. |

@@ -192,9 +192,7 @@ def test_no_signal_is_lost_while_an_arguments_exception_is_worded(alarm):
         world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], Unfit())
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.xfail(strict=True, raises=coscatter.RoundFailed, reason="the argument's own error is raised in its place")
-def test_known_issue_no_signal_is_lost_while_a_bad_argument_is_quoted(alarm):
+def test_no_signal_is_lost_while_a_bad_argument_is_quoted(alarm):
     class Unfit:
         def __repr__(self):
             del Unfit.__repr__

@@ -1,6 +1,6 @@
 //! NumPy arrays on their way in: lent as they are if possible, and never misread.
 
-use crate::errors::usage;
+use crate::errors::{shown, usage};
 use crate::read_only::ReadOnly;
 use coscatter::{Guarded, Item, Type, with_element};
 use numpy::npyffi::_PyArray_GET_ITEM_DATA;
@@ -28,8 +28,8 @@ impl<'py> Array<'py> {
     pub fn new(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Array<'py>> {
         let array = require(&unmasked(given, name)?)?;
         let Some(item) = item_of(&array.dtype()) else {
-            let found = array.dtype();
-            let remedy = if found.has_fields() { "coscatter.located" } else { "astype" };
+            let found = shown(&array.dtype())?;
+            let remedy = if array.dtype().has_fields() { "coscatter.located" } else { "astype" };
             return Err(usage(format!(
                 "{name} has dtype {found}, not a native one of 32 or 64 bits; use {remedy}"
             )));
@@ -49,7 +49,7 @@ impl<'py> Array<'py> {
     pub fn of_indices(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
         let indices = Array::new(given, "cells")?;
         if indices.item != Item::Plain(indices.ty) {
-            let found = dtype_of(given.py(), indices.item);
+            let found = shown(&dtype_of(given.py(), indices.item))?;
             return Err(usage(format!("cells has dtype {found}, but indices are integers")));
         }
         if indices.ty.is_float() && indices.array.is_empty() {
@@ -57,7 +57,7 @@ impl<'py> Array<'py> {
             return indices.cast(Type::U64);
         }
         if indices.ty.is_float() {
-            let found = indices.array.dtype();
+            let found = shown(&indices.array.dtype())?;
             return Err(usage(format!("cells has dtype {found}, but indices are integers")));
         }
         Ok(indices)

@@ -110,6 +110,16 @@ pub(crate) fn add_cause(py: Python<'_>, error: &PyErr, complaint: PyErr) {
     }
 }
 
+/// An object's `str`, for a complaint. Formatting the object itself would drop what a signal handler raises meanwhile.
+pub(crate) fn shown(object: &Bound<'_, PyAny>) -> PyResult<String> {
+    Ok(object.str()?.to_string_lossy().into_owned())
+}
+
+/// The same for its `repr`.
+pub(crate) fn quoted(object: &Bound<'_, PyAny>) -> PyResult<String> {
+    Ok(object.repr()?.to_string_lossy().into_owned())
+}
+
 /// The text that `show` makes of an exception. Python runs signal handlers meanwhile, and what they raise is the error.
 pub(crate) fn describe<'py>(
     py: Python<'py>,

@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, with_index};
 use crate::cells;
-use crate::errors::usage;
+use crate::errors::{shown, usage};
 use crate::layout::Layout;
 use crate::round::{Argument, Keywords, Value};
 use crate::{grid, waiting};
@@ -61,10 +61,10 @@ pub(crate) fn arrays<'py>(
     if !layout.is_grid() && !matches!(*block.shape(), [_]) && block.shape().get(1..) != Some(&[components]) {
         return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));
     }
-    let shown = wanted
+    let of_out = wanted
         .filter(|_| block.is_untyped)
         .and_then(|out| item_of(&out.cast::<PyUntypedArray>().ok()?.dtype()));
-    let mut block = shown.map_or(Ok(block), |item| Array::empty(py, item))?;
+    let mut block = of_out.map_or(Ok(block), |item| Array::empty(py, item))?;
     // A gather's round does not show what pairs of numbers are.
     block.is_untyped &= block.item.parts() == 1;
     let (shape, dtype) = (&[rows, components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
@@ -78,7 +78,8 @@ pub(crate) fn arrays<'py>(
     };
     if !out.cast::<PyUntypedArray>().is_ok_and(fits) || out.hasattr("mask")? {
         return Err(usage(format!(
-            "out must be an unmasked array of {dtype} in C order, of shape {shape:?}"
+            "out must be an unmasked array of {} in C order, of shape {shape:?}",
+            shown(&dtype)?
         )));
     }
     let arrays = inputs[usize::from(parts.is_some())..].iter().copied().chain(parts.iter().flatten());

@@ -1,7 +1,7 @@
 //! Grids: their arguments, and blocks as arrays of a box's shape.
 
 use crate::arrays::unmasked;
-use crate::errors::{is_complaint, unless_unfit, usage};
+use crate::errors::{is_complaint, shown, unless_unfit, usage};
 use coscatter::{Layout, Order};
 use numpy::PyUntypedArray;
 use numpy::prelude::*;
@@ -22,8 +22,13 @@ pub(crate) fn periodic(given: Option<&Bound<'_, PyAny>>, dimensions: usize) -> P
     let Some(given) = given else { return Ok(vec![false; dimensions]) };
     let Ok(flags) = given.try_iter() else { return Ok(vec![given.is_truthy()?; dimensions]) };
     let flags: Vec<bool> = flags.map(|flag| flag?.is_truthy()).collect::<PyResult<_>>()?;
-    let unfit = || usage(format!("periodic is {given}, but the grid has {dimensions} dimensions"));
-    (flags.len() == dimensions).then_some(flags).ok_or_else(unfit)
+    if flags.len() != dimensions {
+        return Err(usage(format!(
+            "periodic is {}, but the grid has {dimensions} dimensions",
+            shown(given)?
+        )));
+    }
+    Ok(flags)
 }
 
 /// A slice, a range or a pair along each axis.
@@ -41,10 +46,13 @@ pub(crate) fn ranges(given: &Bound<'_, PyAny>, shape: &[u64]) -> PyResult<Vec<Ra
         }
     };
     let all: PyResult<_> = given.try_iter().and_then(|axes| axes.enumerate().map(range).collect());
-    all.map_err(|why| match is_complaint(given.py(), &why) {
-        true => usage(format!("{given} is no box, with a slice, range or pair from 0 for each axis: {why}")),
-        false => why,
-    })
+    match all {
+        Err(why) if is_complaint(given.py(), &why) => {
+            let (given, why) = (shown(given)?, shown(why.value(given.py()))?);
+            Err(usage(format!("{given} is no box, with a slice, range or pair from 0 for each axis: {why}")))
+        }
+        all => all,
+    }
 }
 
 /// One box, or a sequence of any number. Each is converted in its turn, so that none takes memory that cannot fail.

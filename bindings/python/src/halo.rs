@@ -1,7 +1,9 @@
 //! Ghost cells and shared nodes.
 
 use crate::arrays::{Array, item_of, with_index};
-use crate::errors::{add_cause, converted, describe, is_complaint, raise, reason, unless_unfit, usage};
+use crate::errors::{
+    add_cause, converted, describe, is_complaint, quoted, raise, reason, unless_unfit, usage,
+};
 use crate::locking::lock;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
@@ -58,8 +60,9 @@ impl Halo {
         } else {
             ghosts.extract().map(|all| vec![all; axes])
         };
-        let layers: Vec<u64> = unless_unfit(ghosts.py(), layers)?
-            .ok_or_else(|| usage(format!("ghosts is {ghosts:?}, not a count or one for each axis")))?;
+        let Some(layers): Option<Vec<u64>> = unless_unfit(ghosts.py(), layers)? else {
+            return Err(usage(format!("ghosts is {}, not a count or one for each axis", quoted(ghosts)?)));
+        };
         let periodic =
             if periodic.is_some() { grid::periodic(periodic, axes)? } else { layout.periods().into() };
         let halo = ghosts.py().detach(|| world.halo(layout, layers, periodic)).map_err(raise)?;

@@ -1,7 +1,7 @@
 //! Which rank owns which cells.
 
 use crate::convert;
-use crate::errors::{raise, usage};
+use crate::errors::{raise, shown, usage};
 use crate::grid;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -59,7 +59,7 @@ impl Layout {
     fn ranges(blocks: &Bound<'_, PyAny>, components: u32) -> PyResult<Layout> {
         let bounds = |block: Bound<'_, PyAny>| {
             if block.getattr("step")?.ne(1)? {
-                return Err(usage(format!("{block} has a step, but a block has no gaps")));
+                return Err(usage(format!("{} has a step, but a block has no gaps", shown(&block)?)));
             }
             Ok(block.getattr("start")?.extract()?..block.getattr("stop")?.extract()?)
         };

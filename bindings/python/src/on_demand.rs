@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, Lent, dtype_of, item_of};
 use crate::cells;
-use crate::errors::{describe, raise, usage};
+use crate::errors::{describe, raise, shown, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::output::Output;
@@ -43,7 +43,10 @@ impl OnDemand<'_, '_> {
 /// That of a `dtype` argument, which is float64 by default.
 pub(crate) fn item_named<'py>(py: Python<'py>, dtype: Option<Argument<'_, 'py>>) -> PyResult<Item> {
     let dtype = dtype.map_or(Ok(dtype_of(py, Item::Plain(Type::F64))), |it| PyArrayDescr::new(py, it))?;
-    item_of(&dtype).ok_or_else(|| usage(format!("dtype is {dtype}, not a native one of 32 or 64 bits")))
+    match item_of(&dtype) {
+        Some(item) => Ok(item),
+        None => Err(usage(format!("dtype is {}, not a native one of 32 or 64 bits", shown(&dtype)?))),
+    }
 }
 
 fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Option<Duration>) -> Ended {
@@ -134,7 +137,7 @@ impl<T: Value> Writes<T> {
         } else {
             // NumPy takes an empty list for floats, but a range may well have no writes.
             if array.item != item && !array.shape().contains(&0) {
-                let (found, wanted) = (dtype_of(py, array.item), dtype_of(py, item));
+                let (found, wanted) = (shown(&dtype_of(py, array.item))?, shown(&dtype_of(py, item))?);
                 return Err(usage(format!("values has dtype {found}, but the dtype of {name} is {wanted}")));
             }
             array.check_rows(cells.shape()[0], layout)?;

@@ -1,7 +1,7 @@
 //! An array of the caller's that takes this rank's block of a result.
 
 use crate::arrays::{dtype_of, flat_view, item_of, span};
-use crate::errors::usage;
+use crate::errors::{shown, usage};
 use crate::grid;
 use coscatter::{Element, Guarded, Item, Layout, Role, Scattered, check_output};
 use numpy::ndarray::{IxDyn, RawArrayViewMut};
@@ -19,8 +19,13 @@ pub(crate) fn numbers<'py, T: numpy::Element>(
 ) -> PyResult<PyReadwriteArrayDyn<'py, T>> {
     let width = item.components(flat.components()) as usize;
     let unfit = || {
-        let (dtype, order) = (dtype_of(block.py(), item), flat.order());
-        usage(format!("{name} must be a writeable, aligned, unmasked array of {dtype} in {order:?} order"))
+        let order = flat.order();
+        match shown(&dtype_of(block.py(), item)) {
+            Ok(dtype) => usage(format!(
+                "{name} must be a writeable, aligned, unmasked array of {dtype} in {order:?} order"
+            )),
+            Err(raised) => raised,
+        }
     };
     let array = block.cast::<PyUntypedArray>().map_err(|_| unfit())?;
     if item_of(&array.dtype()) != Some(item) || !array.is_c_contiguous() || block.hasattr("mask")? {

@@ -3,7 +3,7 @@
 use crate::arrays::{Array, with_index};
 use crate::cells;
 use crate::convert;
-use crate::errors::{is_complaint, unless_unfit, usage};
+use crate::errors::{quoted, unless_unfit, usage};
 use crate::layout::Layout;
 use crate::output::Output;
 use crate::pending::Pending;
@@ -61,7 +61,7 @@ impl Keywords<'_, '_> {
         match &*given.str()?.to_cow()? {
             "error" => Ok(false),
             "skip" => Ok(true),
-            _ => Err(usage(format!(r#"outside is {given:?}, not "error" or "skip""#))),
+            _ => Err(usage(format!(r#"outside is {}, not "error" or "skip""#, quoted(given)?))),
         }
     }
 
@@ -71,7 +71,8 @@ impl Keywords<'_, '_> {
 
     /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.
     pub fn deadline_if_sound(&self) -> Option<Duration> {
-        self.deadline().ok()?
+        // It words no complaint, which would run signal handlers.
+        with_default_floats(|| Duration::try_from_secs_f64(self.deadline?.extract().ok()?).ok())
     }
 
     pub fn deadline(&self) -> PyResult<Option<Duration>> {
@@ -174,7 +175,7 @@ pub(crate) fn narrowed<T: Value>(given: Argument, name: &str) -> PyResult<T> {
     let wanted = std::any::type_name::<T>();
     // NumPy's complex numbers let themselves be taken as real, by dropping the imaginary part.
     if given.py().import("numpy")?.call_method1("iscomplexobj", (given,))?.is_truthy()? {
-        return Err(usage(format!("{name} is {given:?}, which is no {wanted}")));
+        return Err(usage(format!("{name} is {}, which is no {wanted}", quoted(given)?)));
     }
     let number = extract::<T>(Some(given), name)?.expect("it is given");
     let is_infinite = match T::TYPE {
@@ -183,7 +184,7 @@ pub(crate) fn narrowed<T: Value>(given: Argument, name: &str) -> PyResult<T> {
         _ => false,
     };
     if is_infinite && given.ne(f64::INFINITY)? && given.ne(f64::NEG_INFINITY)? {
-        return Err(usage(format!("{name} is {given:?}, which is too large for {wanted}")));
+        return Err(usage(format!("{name} is {}, which is too large for {wanted}", quoted(given)?)));
     }
     Ok(number)
 }
@@ -193,11 +194,9 @@ pub(crate) fn extract<'py, T: FromPyObjectOwned<'py>>(
     name: &str,
 ) -> PyResult<Option<T>> {
     let expected = std::any::type_name::<T>();
-    let convert = |it: Argument<'_, 'py>| {
-        it.extract().map_err(Into::into).map_err(|error| match is_complaint(it.py(), &error) {
-            true => usage(format!("{name} is {it:?}, which is no {expected}")),
-            false => error,
-        })
+    let convert = |it: Argument<'_, 'py>| match unless_unfit(it.py(), it.extract().map_err(Into::into))? {
+        Some(extracted) => Ok(extracted),
+        None => Err(usage(format!("{name} is {}, which is no {expected}", quoted(it)?))),
     };
     // Narrowing a fill to 32 bits rounds it.
     given.map(|it| with_default_floats(|| convert(it))).transpose()

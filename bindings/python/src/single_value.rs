@@ -1,7 +1,7 @@
 //! One value that serves all writes of an accumulation or a callback, whose round has a type already.
 
 use crate::arrays::{Array, dtype_of};
-use crate::errors::usage;
+use crate::errors::{shown, usage};
 use crate::round::{Argument, Value, extract, narrowed};
 use coscatter::Item;
 use pyo3::prelude::*;
@@ -25,7 +25,7 @@ pub(crate) fn numbers<T: Value>(given: Argument, array: &Array, item: Item) -> P
             Ok(Vec::from_iter([part(plain.get_item(0))?].into_iter().chain(bits.map(T::from_raw))))
         }
         (found, wanted) => {
-            let (found, wanted) = (dtype_of(py, found), dtype_of(py, wanted));
+            let (found, wanted) = (shown(&dtype_of(py, found))?, shown(&dtype_of(py, wanted))?);
             Err(usage(format!("the value has dtype {found}, but the round has {wanted}")))
         }
     }
