@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** `an_interruption_at_the_end_of_a_halos_block_leaves_its_round_to_resume` in `bindings/tests/programs/outcomes.py`, which fails without the fix.
+
+## Nested blocks
+
+The same tester saw that a doubt of an inner block's round is resumed before the older round of the outer block. Fields of one shape could so get each other's terms.
+`resume` now prefers a round that was begun with the very arrays that it is given. `nested_blocks_that_a_doubt_has_ended_resume_into_their_own_fields` fails without that.

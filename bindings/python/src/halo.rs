@@ -115,13 +115,15 @@ impl Halo {
         interrupt.map_or_else(|| ended.map_err(raise), Err)
     }
 
-    /// The oldest round that was left and is still open, unless one is in doubt.
-    fn oldest_left(&self, py: Python<'_>) -> PyResult<Option<Py<PendingHalo>>> {
-        if self.halo.has_doubt().map_err(raise)? {
-            return Ok(None);
-        }
+    /// The oldest round that was left and is still open: of these very `fields`, or else of any unless one is in doubt.
+    fn oldest_left(&self, fields: &Bound<PyTuple>) -> PyResult<Option<Py<PendingHalo>>> {
+        let (py, has_doubt) = (fields.py(), self.halo.has_doubt().map_err(raise)?);
+        let has_fields = |round: &PendingHalo| {
+            round.fields.bind(py).iter().map(|it| it.as_ptr()).eq(fields.iter().map(|it| it.as_ptr()))
+        };
         let left = Vec::from_iter(lock(&self.left).iter().map(|it| it.clone_ref(py)));
-        Ok(left.into_iter().filter(|it| it.get().is_open(py)).min_by_key(|it| it.get().began))
+        let due = left.into_iter().filter(|it| it.get().is_open(py) && (has_fields(it.get()) || !has_doubt));
+        Ok(due.min_by_key(|it| (!has_fields(it.get()), it.get().began)))
     }
 
     fn begin_exchange(
@@ -267,14 +269,14 @@ impl Halo {
     }
 
     /// Waits again for this halo's oldest round that was left in doubt, and changes the fields if it committed.
-    /// With none, it waits for the oldest whose `with` block an exception has ended.
+    /// With none, it waits for the oldest whose `with` block an exception has ended. Such a round of these very arrays goes first.
     ///
     /// Call it before any other collective call. If it raises RoundFailed, the next call is the retry.
     #[pyo3(signature = (*fields, deadline = None))]
     fn resume(&self, fields: &Bound<'_, PyTuple>, deadline: Option<f64>) -> PyResult<()> {
         let deadline = deadline.map(convert::duration).transpose()?;
         let py = fields.py();
-        if let Some(left) = self.oldest_left(py)? {
+        if let Some(left) = self.oldest_left(fields)? {
             return left.get().wait_with(fields, deadline.or(self.deadline));
         }
         let halo = deadline.map_or(self.halo.clone(), |it| self.halo.deadline(it));

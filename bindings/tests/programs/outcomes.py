@@ -150,6 +150,24 @@ def a_halo_takes_a_flat_field_beside_one_with_an_array_for_each_box(world):
     assert np.array_equal(flat, [1, 3, 1] * 2) and np.array_equal(listed, [[2, 6, 2]] * 2)
 
 
+def nested_blocks_that_a_doubt_has_ended_resume_into_their_own_fields(world):
+    nodes, outer, inner = world.shared([7]), np.ones(1), np.full(1, 10.0)
+    name = world.allreduce("sum", np.random.default_rng().integers(2**60))
+    is_in_doubt = Path(tempfile.gettempdir(), f"doubt-{name}")
+    with contextlib.suppress(InDoubt), nodes.begin("sum", outer) as first:
+        until(first.ready)
+        if world.rank == 1:
+            until(is_in_doubt.exists)
+        with contextlib.suppress(RoundFailed), nodes.begin("sum", inner, deadline=[0, None][world.rank]):
+            pass
+    is_in_doubt.touch()
+    if world.rank == 0 and outer == 1:
+        nodes.resume(outer)
+        with contextlib.suppress(RoundFailed):
+            nodes.resume(inner)
+    assert outer == 2 and inner == world.allreduce("max", inner)
+
+
 def an_interrupted_question_is_answered_when_it_is_asked_again(world):
     for call, due in [
         (world.wants_checkpoint, False),
