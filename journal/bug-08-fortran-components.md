@@ -99,6 +99,11 @@ Nor does a flag help: with `-ftrivial-auto-var-init=zero`, gfortran 12 clears no
 
 `test_known_issue_a_name_for_a_packed_array_is_read_rightly_or_refused` is expected to fail for both. Among 226 kinds of argument, with the stack filled with 0 and with 0x55, the refusal changed no other verdict.
 
+## A part of one column was refused
+
+**Found by** a tester of the clients. `coscatter_begin` took `table(2:3, 2:2)` for a strided array, by the stride of its last axis. That of a later axis of one item no longer counts.
+`test_a_part_of_one_column_is_dense_enough_for_a_begin` fails without this.
+
 ## What no library can mend
 
 In these cases the caller's own code has lost the span before the call. Let `p` point to the middle component of structures of three numbers, in memory that holds 0, 1, 2 and so on.

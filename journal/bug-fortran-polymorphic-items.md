@@ -25,3 +25,5 @@
 The same tester found that this is refused, where release 0.2.0 saved it. It is the price of [assumed shapes](bug-fortran-assumed-rank.md), which get the array's own descriptor.
 In gfortran 12 and 15 that has the size of the declared type and the span of the true one, just as a pointer to the parent component has. To take the span would overwrite the other components of such a pointer.
 A section, as in `state(:)`, gets a new descriptor and is saved rightly. The refusal now says so. `test_known_issue_a_whole_array_is_saved_within_type_is` is expected to fail.
+
+Tried since, with gfortran 12: a `class(*)` dummy does get the true size within `type is`. But for `particles%mass` it gets the address of the structure and a step of one item, with nothing to show that. So that commoner call would save wrong numbers, and one generic name cannot have both dummies.

@@ -94,7 +94,8 @@ void coscatter_fortran_describe(const CFI_cdesc_t *items, const gfortran_descrip
     for (int axis = 0; it->first && axis < it->rank; axis++) {
         it->extents[axis] = items->dim[axis].extent > 0 ? items->dim[axis].extent : 0;
         it->strides[axis] = native ? native->axes[axis].stride * (int64_t)item_bytes : items->dim[axis].sm;
-        it->is_dense &= it->strides[axis] == (int64_t)(it->count * item_bytes);
+        /* The stride of a later axis of one item leads nowhere. */
+        it->is_dense &= (axis > 0 && it->extents[axis] == 1) || it->strides[axis] == (int64_t)(it->count * item_bytes);
         it->count *= (size_t)it->extents[axis];
     }
     it->is_dense |= it->count == 0;

@@ -44,3 +44,25 @@ def test_known_issue_a_large_round_that_a_helper_begins_with_a_component_gives_i
 def test_begun_rounds_of_any_size_have_the_bits_of_blocking_ones():
     program = build("gfortran", PROGRAMS / "begun.f90")
     assert launch(2, "env", "COSCATTER_BUDGET=16MiB", "COSCATTER_DURABILITY=bare", program).count("passed") == 2
+
+
+def test_a_part_of_one_column_is_dense_enough_for_a_begin(tmp_path):
+    (source := tmp_path / "column.f90").write_text("""
+        use coscatter
+        type(coscatter_world) :: world
+        type(coscatter_layout) :: layout
+        type(coscatter_pending) :: pending
+        type(coscatter_result) :: result
+        integer, target, asynchronous :: cells(1) = 1
+        real(8), target, asynchronous :: table(3, 2) = reshape([1, 2, 3, 4, 5, 6], [3, 2])
+        real(8), pointer :: sums(:)
+        call coscatter_join(world)
+        call coscatter_layout_blocks(world, 1_8, layout, components=2)
+        call coscatter_begin(world, layout, COSCATTER_SUM, cells, table(2:3, 2:2), pending)
+        call coscatter_wait(pending, result)
+        call coscatter_local(result, sums)
+        print '(2i2)', nint(sums)
+        call coscatter_close(world)
+        end
+    """)
+    assert " 5 6" in launch(1, build("gfortran", source, options=("-w",)))
