@@ -25,7 +25,7 @@ So a late hot spot is missed only in the step in which it appears, or where accu
 **Fix.** Once [packed sums](packed-sums.md) fill its room, a merger writes its largest bucket to a nameless file in its store, as encoded runs, and reads them back when it finishes that bucket (`combine/spill.rs`).
 The store's thread does that, one record at a time, and the merger waits meanwhile, so credit holds the sources back. Each record has a checksum. The promise no longer mentions *out of memory*, and the simulator's judge allows it only in a bare job.
 
-**Cost.** Only rounds that used to fail touch the file. It grows with the input, since records are not merged with each other. A store on a tmpfs takes that room from the machine's memory.
+**Cost.** Only rounds that used to fail touch the file. At first they also went on packing, which unpacked a bucket for every few entries. It grows with the input, since records are not merged with each other. A store on a tmpfs takes that room from the machine's memory.
 
 **Tests.** `terms_of_any_sizes_on_a_large_block_are_exact_and_within_the_memory_bound`, `sums_of_such_an_input_that_would_not_fit_packed_are_spilled_and_stay_exact` and `a_spilled_sum_that_the_disk_has_changed_fails_the_round`. The expected failure is the second's job without a disk.
 

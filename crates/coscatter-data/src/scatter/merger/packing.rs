@@ -35,19 +35,19 @@ impl Open {
 }
 
 impl Merger {
-    /// Packs the bucket that gains most by it, or spills the largest if the packed sums alone nearly fill the room. Gives the effort.
+    /// Packs the bucket that gains most by it, or spills the largest once the packed sums alone have nearly filled the room. Gives the effort.
     ///
     /// A log counts twice, or it would have to outgrow the tables, and the least shortage would do away with them all.
     pub(super) fn pack(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
         let unpacked_bytes: usize = self.open.values().map(Open::unpacked_bytes).sum();
-        let (target, gain): (_, fn(&Open) -> usize) =
-            if unpacked_bytes > context.budget.most_merger_bytes / PARTS_OF_ROOM_A_LOG {
-                (Target::Memory, |it| it.unpacked_bytes() << u8::from(it.packed.is_some()))
-            } else if tools.spill.has_disk {
-                (Target::Disk, Open::bytes)
-            } else {
-                return Err(ExchangeError::NoMemory(self.held_bytes));
-            };
+        let has_room_for_logs = unpacked_bytes > context.budget.most_merger_bytes / PARTS_OF_ROOM_A_LOG;
+        let (target, gain): (_, fn(&Open) -> usize) = if has_room_for_logs && !tools.spill.is_used() {
+            (Target::Memory, |it| it.unpacked_bytes() << u8::from(it.packed.is_some()))
+        } else if tools.spill.has_disk {
+            (Target::Disk, Open::bytes)
+        } else {
+            return Err(ExchangeError::NoMemory(self.held_bytes));
+        };
         let (&key, _) = self.open.iter().max_by_key(|it| gain(it.1)).expect("some bucket holds those bytes");
         self.put_away(context, tools, key, target)
     }

@@ -52,10 +52,10 @@ pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, 
 
 pub fn accumulate_wide(world: &World, block: u64, binades: u64) -> Result<Got, Error> {
     let (before, layout) = (status_bytes("VmRSS"), Layout::blocks(block * world.size() as u64, world.size()));
-    // Those of all ranks together then have more digits than the bound has room for.
-    let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
-    let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
-    let round = || {
+    let round = |binades: u64| {
+        // Those of all ranks together then have more digits than the bound has room for.
+        let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
+        let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
         let mut all = world.accumulate(&layout, Sum, Options::new())?;
         for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
             for first in (0..layout.cells()).step_by(1024) {
@@ -70,8 +70,8 @@ pub fn accumulate_wide(world: &World, block: u64, binades: u64) -> Result<Got, E
         all.finish().inspect(|result| assert!(result.local().iter().all(|&it| it == world.size() as f64)))
     };
     // Until then the kept blocks leave room in the bound.
-    (0..3).try_for_each(|_| round().map(drop))?;
-    growth(world, &round()?, before)
+    (0..3).try_for_each(|_| round(100).map(drop))?;
+    growth(world, &round(binades)?, before)
 }
 
 fn growth(world: &World, result: &coscatter::Scattered<f64>, before: u64) -> Result<Got, Error> {
