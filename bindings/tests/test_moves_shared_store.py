@@ -93,3 +93,12 @@ def test_absorbers_keep_their_own_ranks_if_a_late_host_is_first_to_have_those_th
     for absorber in hosts[6:]:
         job.hear(absorber, "before it joined")
     job.finish()
+
+
+def test_a_resized_job_is_drained_without_a_wait_for_the_old_locks(job):
+    job.environment["COSCATTER_JOIN_TIMEOUT"] = "24h"
+    job.start([1] * 4, store="shared")
+    job.kill(*job.commands)
+    job.start([1] * 4, "--absorb", "--resize", store="shared")
+    assert job.code(job.drain("m3")) == 0
+    job.finish()

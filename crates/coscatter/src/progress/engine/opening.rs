@@ -98,12 +98,12 @@ fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
 fn open_here(config: &Config, key: &Key, joining: &Joining) -> Result<Box<Opened>> {
     loop {
         let folder = StoreFolder::choose(config, key, joining).map_err(unchosen(config))?;
-        // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
-        if config.resize {
-            await_release(folder.place.path(), config.join_timeout / 2);
-        }
         let mut applicant = joining.applicant.clone();
         applicant.has_lease = crate::observe::has_lease(config);
+        // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
+        if config.resize && !applicant.has_lease {
+            await_release(folder.place.path(), config.join_timeout / 2);
+        }
         let (mut store, found) = Store::open(folder.place.clone(), applicant)?;
         if !folder.is_outdated().map_err(unchosen(config))? {
             folder.prepare_close();
