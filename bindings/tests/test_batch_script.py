@@ -47,10 +47,13 @@ def test_the_job_ends_once_no_spare_is_left_for_a_lost_rank():
     assert open("out").read().count("longer than --max-absence") == 2
 
 
-@pytest.mark.xfail(reason="srun gives the worst exit code of any node, also of one that was replaced")
-def test_a_job_that_finishes_after_a_takeover_is_recorded_as_completed():
+@pytest.mark.parametrize("failing, is_completed", [("none", True), ("node4", False)])
+def test_a_job_is_recorded_as_completed_after_a_takeover_if_all_its_ranks_end_well(failing, is_completed):
+    script = SCRIPT.replace("exec ", "").replace("<input", f"<input && test $(hostname) != {failing}")
     story = f"""
         (until grep -q step events; do sleep 0.1; done; kill $(cat supervisor-node2)
         until_step_on node4; touch finish) &
-        SPARES=1 sbatch --wait -o out --nodes=4 {SCRIPT}"""
+        SPARES=1 sbatch --wait -o out --nodes=4 {script}; echo $? >code"""
     on_slurm("bash", "-c", SHELL + story, nodes=4)
+    assert (int(open("code").read()) == 0) == is_completed
+    assert "taking over rank 1" in open("out").read()

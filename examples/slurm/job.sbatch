@@ -37,8 +37,23 @@ if [ "${SPARES:-0}" -gt 0 ]; then on_loss=(--no-kill --kill-on-bad-exit=0 --wait
 
 # SLURM_NODEID differs between the nodes, so it is their shell that must expand it. Once no spare is left for a lost rank,
 # --max-absence ends the job. srun would inherit the --export and the number of tasks that sbatch was given.
-srun --export=ALL --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
-    if [ "$SLURM_NODEID" -lt "$WORKERS" ]; then place=(--node "$SLURM_NODEID"); else place=(--spare); fi
-    exec coscatter run "${place[@]}" "$@"' - \
-    --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 \
-    --max-absence "${COSCATTER_JOIN_TIMEOUT:-300s}" -- "$@"
+launch() {
+    srun --export=ALL --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none "${on_loss[@]}" bash -c '
+        if [ "$SLURM_NODEID" -lt "$WORKERS" ]; then place=(--node "$SLURM_NODEID"); else place=(--spare); fi
+        exec coscatter run "${place[@]}" "$@"' - \
+        --nodes "$WORKERS" -n "$ranks" --seeds "$seeds" --max-restarts 3 --list-finished \
+        --max-absence "${COSCATTER_JOIN_TIMEOUT:-300s}" -- "$@"
+}
+
+# This outlives a request to stop, so that it passes on the launchers' last words.
+pick_finished() {
+    trap '' HUP INT TERM USR1 USR2
+    sed --unbuffered --quiet -e '/^coscatter: finished rank [0-9]*$/{p;d}' -e 'w /dev/stderr' | sort -u | wc -l
+}
+
+# srun gives the worst exit code of any node, also of one that was replaced. The job has succeeded if all ranks have.
+exec 3>&1
+finished=$(launch "$@" 2>&1 >&3 | pick_finished) || {
+    code=$?
+    [ "$finished" = $((WORKERS * ranks)) ] || exit $code
+}

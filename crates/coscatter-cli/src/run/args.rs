@@ -87,6 +87,11 @@ pub struct Args {
     // Off, since a machine may come back after any time. Set it where none can, as in an allocation, whose nodes it then
     // frees. See journal/bug-batch-job-outlives-its-spares.md.
     pub max_absence: Option<Duration>,
+    /// Say "coscatter: finished rank R" on stderr for each rank that ends with 0 after the job has closed
+    #[arg(long, requires = "place", help_heading = FAULTS)]
+    // Off, since it takes a line for each rank. Set it in a script that must judge a job whose replaced machines have failed.
+    // See journal/bug-batch-job-recorded-as-failed.md.
+    pub list_finished: bool,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
     pub restart_on: RestartOn,

@@ -184,6 +184,13 @@ impl<'a> Standby<'a> {
         self.absence.zip(self.args.max_absence).is_some_and(|(absence, limit)| absence > limit)
     }
 
+    /// The process of `rank` has ended with 0.
+    pub fn note_success(&self, rank: Rank) {
+        if self.args.list_finished && self.has_closed && self.members.contains_key(&rank) {
+            self.output.note(format_args!("finished rank {rank}"));
+        }
+    }
+
     /// Whether the launcher must stay even if none of its ranks runs.
     pub fn is_waiting(&self) -> bool {
         matches!(self.role, Role::Spare | Role::Own(_)) || self.awaits_successor()

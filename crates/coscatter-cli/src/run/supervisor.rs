@@ -433,7 +433,9 @@ impl<'a> Job<'a> {
         }
         // A rank that ends well may do so long before the others.
         if status.success() {
-            self.give_back(rank);
+            if !self.give_back(rank) {
+                self.standby.iter().for_each(|it| it.note_success(Rank(rank)));
+            }
             return;
         }
         if self.reconsider(rank) {
