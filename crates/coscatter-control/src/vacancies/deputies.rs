@@ -13,12 +13,12 @@ use coscatter_base::{Rank, Roster, Round, Time};
 use coscatter_channel::Mail;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The deputies for a move, each with its owners. None is `leaving`. A holder that is away already gets none.
+/// The deputies for a move, each with its owners. None is moved, or `leased` for another move. A holder that is away already gets none.
 pub(super) fn choose(
     mail: &Mail,
     coordinator: &Coordinator,
     of: &Move,
-    leaving: &BTreeSet<Rank>,
+    leased: &BTreeSet<Rank>,
 ) -> BTreeMap<Rank, Vec<Rank>> {
     let mut deputies = BTreeMap::<Rank, Vec<Rank>>::new();
     if of.cause == Cause::Loss {
@@ -26,14 +26,13 @@ pub(super) fn choose(
     }
     let (topology, missed) = (coordinator.roster.topology(), missed_ranks(mail, coordinator));
     let moved = &BTreeSet::from_iter(of.ranks()) - &missed;
+    let gone = BTreeSet::from_iter(of.ranks().chain(leased | &missed));
     let host = |rank: Rank| &coordinator.roster.member_infos()[rank.index()].host;
     for owner in topology.ranks() {
         let (goes, stays): (Vec<Rank>, Vec<Rank>) =
             topology.holders(owner).partition(|it| moved.contains(it));
         let (&[goes], &[stays]) = (&goes[..], &stays[..]) else { continue };
-        let can_serve = |&it: &Rank| {
-            topology.host(it) != topology.host(stays) && !leaving.contains(&it) && !missed.contains(&it)
-        };
+        let can_serve = |&it: &Rank| topology.host(it) != topology.host(stays) && !gone.contains(&it);
         let demerit = |&it: &Rank| {
             (
                 host(it).domain.is_some() && host(it).domain == host(stays).domain,

@@ -1,5 +1,6 @@
 //! The leader's part: it plans moves, and polls for their leases.
 
+use super::deputies;
 use super::leases::MAX_MOVES;
 use super::missed::{lost_hosts, missed_ranks};
 use super::offer::{Cause, Draining, Move, Offer, Purpose, Seat, Verdict};
@@ -92,7 +93,9 @@ impl Vacancies {
     ) -> &mut Poll {
         self.polled += 1;
         let gap = offer.gap(coordinator.roster.topology().size());
-        let poll = Poll::new((mail, coordinator), what, self.polled, gap, self.leases.ranks(mail.now));
+        let leased = self.leases.ranks(mail.now);
+        let deputies = deputies::choose(mail, coordinator, &what.0, &leased);
+        let poll = Poll::new((mail.now, coordinator), what, self.polled, gap, leased, deputies);
         self.polls.entry(poll.of.id).or_insert(poll)
     }
 

@@ -1,6 +1,5 @@
 //! The leader's attempt to get or to renew one lease.
 
-use super::deputies;
 use super::holder::Question;
 use super::offer::Move;
 use crate::commit::coordinator::Coordinator;
@@ -78,14 +77,15 @@ pub(super) struct Poll {
 impl Poll {
     /// Neither the move's ranks nor those that are `leased` count as holders.
     pub fn new(
-        (mail, coordinator): (&Mail, &Coordinator),
+        (now, coordinator): (Time, &Coordinator),
         (of, is_renewal): (Move, bool),
         number: u64,
         gap: Duration,
         mut leased: BTreeSet<Rank>,
+        deputies: BTreeMap<Rank, Vec<Rank>>,
     ) -> Poll {
         leased.extend(of.ranks());
-        let (now, topology) = (mail.now, coordinator.roster.topology());
+        let topology = coordinator.roster.topology();
         let holders = |owner: Rank| {
             let extra =
                 coordinator.epoch_config.extra_replicas.iter().filter(|it| it.0 == owner).map(|it| it.1);
@@ -94,7 +94,7 @@ impl Poll {
         Poll {
             unheard: of.seats.iter().map(|it| it.taker).collect(),
             unheld: topology.ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
-            uncopied: deputies::choose(mail, coordinator, &of, &leased),
+            uncopied: deputies,
             of,
             number,
             began: now,
