@@ -15,4 +15,5 @@ It asserts the rule at each grant. 16 of its first 100 seeds failed with the old
 
 **Cost.** A drain or a return waits while it would leave no majority, also for a voter that is only paused. A job of one or two voters can spare none, so there all must vote, as before.
 
-**Still open,** by reading. A returning host that reaches no seed but its own starts its ranks without a lease, and so escapes the rule. It has no test.
+**Without a lease.** A returning host that reaches no seed but its own starts its ranks unasked. Those now [wait for their seats](seats.md) while any rank is away:
+`a_start_without_a_lease_leaves_a_voter_its_seat_while_another_host_is_lost`.

@@ -4,10 +4,10 @@
 
 **Cause.** The old hosts reach no seed but themselves, so they start without leases. Since [they wait for heirs](bug-resume-ignores-spares.md), they stay long enough to oust the live ranks. The launchers of those are the heirs, but started a wanted rank only if an earlier launcher had noted it.
 
-**Fix.** A launcher also starts its own superseded members when the job wants the store of one.
+**Fix.** The old hosts' ranks [ask for their seats](seats.md), and get them one after the other. A launcher also starts its own superseded members when the job wants the store of one.
 
-**Test.** `ousted_members_start_again_once_the_job_wants_the_store_of_one`. The outside test passes, 3 of 3.
+**Tests.** `test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn` and `ousted_members_start_again_once_the_job_wants_the_store_of_one`.
 
-**Cost.** The live ranks are still ousted, and resume from their last commit. The old hosts' launchers exit as superseded, and must be run again, one at a time.
+**Cost.** That of the rule for seats.
 
-**Still open.** The job can still end in two variants. With two ranks on each host (2 of 3), one rank is back before the other has ended, and meets [the refusal that precedes the wait](bug-resume-after-spares-and-absorbers.md). With two seeds and an untouched third host (1 of 3), no launcher takes its rank back. By reading, a `Courier` asks no seed while a voter answers, and so never hears the new rank 0. That variant has no test.
+**What failed.** The first repair had only the launchers' part. The live ranks were still ousted, and the job could still end: with two ranks on each host (2 of 3), and with two seeds and an untouched third host (1 of 3).

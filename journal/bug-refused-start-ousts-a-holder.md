@@ -7,12 +7,12 @@ Once [no epoch began without a block's last holder](bug-restart-on-replaced-stor
 
 **Cause.** Ages settled the seat before anything else was asked.
 
-**Fix.** While a replaced store is catching up, ranks tell a newcomer that its predecessor may be needed. A newcomer on another store then asks that process, and holds back for as long as it says so (`membership/directory/last_holders.rs`).
-It takes over once all have caught up. A holder that lacks blocks itself, or misses a rank, gives way at once, since the newcomer may be the cure.
-A poll through the leader, as spares have, was not needed: every rank knows which stores are catching up. The simulator's next fault no longer waits for a spare's late ranks.
+**Fix.** A newcomer on another store [asks for the seat](seats.md), and gets it only once each block has another holder. It still passes a holder that hangs.
+If it is then refused, all ranks strike that from its claim, so the holder keeps its seat when it wakes. The simulator's next fault no longer waits for a spare's late ranks.
 
-**Tests.** `a_newcomer_on_another_store_leaves_the_last_holder_of_a_block_alone_until_that_has_a_second`. `a_late_start_beside_the_last_holder_of_a_block_stops_and_loses_nothing` now has that holder hang.
+**Tests.** `a_newcomer_on_another_store_leaves_the_last_holder_of_a_block_alone_until_that_has_a_second`, `newcomers_for_both_holders_of_a_block_replace_those_one_after_the_other`
+and `hung_members_get_their_seats_back_from_newcomers_that_were_refused`.
 
-**Cost.** In that window a newcomer waits for the fetch, or for 1 s if its predecessor is silent.
+**Cost.** A newcomer waits for the fetch, or for 1 s if its predecessor is silent.
 
-**What stays.** The later start still wins over a holder that hangs, and over both holders of a block if they are replaced at once. It then stops as *stores missing*, and loses nothing: `known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop`.
+**What failed.** The first repair had a newcomer ask only while a replaced store was catching up. So both holders of a block could still be ousted at once.

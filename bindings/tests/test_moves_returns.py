@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -11,7 +12,7 @@ from machines import Machines
 from tools import leave_out, need, run
 
 TIMEOUT = {"COSCATTER_TIMEOUT": "5s"}
-ADDRESSES = {name: f"198.18.0.{at + 1}" for at, name in enumerate(["m0", "m1", "m2", "s0"])}
+ADDRESSES = {name: f"198.18.0.{at + 1}" for at, name in enumerate(["m0", "m1", "m2", "s0", "s1", "s2"])}
 
 
 @pytest.fixture
@@ -84,7 +85,7 @@ def launch(job):
 
     def launch(*names, options=()):
         for name in names:
-            place = "--spare" if name == "s0" else f"--first-rank={2 * int(name[1])}"
+            place = "--spare" if name[0] == "s" else f"--first-rank={2 * int(name[1])}"
             job.launch(name, place, *options, "--max-restarts=1", f"--interface={ADDRESSES[name]}")
 
     return launch
@@ -117,7 +118,7 @@ def test_a_host_that_returns_at_once_and_joins_only_after_its_absorbers_loses_no
 
 @pytest.mark.parametrize("restarted", ["ranks", "launchers"])
 def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, launch, restarted):
-    launch(*ADDRESSES)
+    launch("m0", "m1", "m2", "s0")
     job.hear("s0", "has met the job")
     job.goes_on()
     job.kill("m0")
@@ -132,6 +133,29 @@ def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, launch,
         job.kill(*set(hosts))
         launch(*set(hosts))
     assert job.goes_on() == hosts
+    job.finish()
+
+
+@pytest.mark.parametrize("stores", ["old", "empty"])
+def test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn(job, launch, stores):
+    first = ["m0", "m1", "m2"]
+    job.environment |= TIMEOUT | {"COSCATTER_SEEDS": ",".join(f"{ADDRESSES[it]}:7000" for it in first)}
+    launch(*first)
+    for name, spare in zip(first, ["s0", "s1", "s2"], strict=True):
+        job.goes_on()
+        launch(spare)
+        job.hear(spare, "has met the job")
+        job.kill(name)
+        run(*job.enter, "ip", "address", "del", f"{ADDRESSES[name]}/32", "dev", "lo")
+    job.goes_on()
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    for name in first:
+        run(*job.enter, "ip", "address", "add", f"{ADDRESSES[name]}/32", "dev", "lo")
+        if stores == "empty":
+            shutil.rmtree(job.folder / name)
+    launch(*first)
+    job.goes_on(lambda hosts: sorted(set(hosts)) == first)
+    assert min(it["round"] for it in job.events("step")[seen:] if it["host"] in first) > last
     job.finish()
 
 

@@ -8,7 +8,7 @@ use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
 use crate::search::{Report, explore};
-use crate::{custody, resize};
+use crate::{custody, resize, seats};
 use std::fmt;
 
 /// How long a case takes.
@@ -33,6 +33,7 @@ enum Model {
     Commit(Bounds),
     Resize(resize::Bounds),
     Custody(custody::Bounds),
+    Seats(seats::Bounds),
 }
 
 /// One search.
@@ -56,6 +57,7 @@ impl Case {
             Model::Commit(bounds) => explore(bounds, goal, threads),
             Model::Resize(bounds) => resize::explore(bounds, goal),
             Model::Custody(bounds) => custody::explore(bounds, goal),
+            Model::Seats(bounds) => seats::explore(bounds, goal),
         }
     }
 
@@ -76,6 +78,7 @@ impl fmt::Display for Case {
         match &self.model {
             Model::Commit(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Custody(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Seats(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
         }
     }
@@ -96,6 +99,7 @@ pub fn cases() -> Vec<Case> {
         flawed(),
         resized(),
         custody(),
+        seats(),
     ]
     .into_iter()
     .flatten()
@@ -383,4 +387,27 @@ fn custody() -> Vec<Case> {
     let flawed =
         flaws.map(|(flaw, finding)| case(Size::Small, 2, Some(flaw), Expect::Counterexample(finding)));
     [case(Size::Small, 2, None, sound), case(Size::Large, 3, None, sound)].into_iter().chain(flawed).collect()
+}
+
+/// No number of later starts costs a running job its quorum, a block or its history, and each gets its seat in the end.
+fn seats() -> Vec<Case> {
+    use seats::Flaw::{ByAge, NoBond, NoCatchingUp, NoRollCall, YoungerHistory};
+    let case = |hosts, flaw, expect| Case {
+        claim: "seats",
+        size: Size::Small,
+        model: Model::Seats(seats::Bounds { hosts, flaw }),
+        expect,
+    };
+    let shapes: [&[u8]; 6] =
+        [&[0, 0, 0], &[0, 1, 2], &[0, 0, 1, 1], &[0, 0, 1, 2], &[0, 0, 0, 0, 1], &[0, 0, 1, 1, 2, 2]];
+    let sound = shapes.map(|hosts| case(hosts, None, Expect::Exactly(&[], &[Path::Moved, Path::Outlasted])));
+    let flaws = [
+        (ByAge, Stop),
+        (NoRollCall, Stop),
+        (NoCatchingUp, Stop),
+        (NoBond, LostCommit),
+        (YoungerHistory, LostCommit),
+    ];
+    let flawed = flaws.map(|(flaw, finding)| case(shapes[1], Some(flaw), Expect::Counterexample(finding)));
+    sound.into_iter().chain(flawed).collect()
 }

@@ -4,7 +4,7 @@
 //! abstracted: `coordinator` is the votes and the majority log, `recovery` and `handover` the two ways to begin
 //! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
 //! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of rival starts on any stores, and
-//! `custody` one of the stores that must be heard before a block is given up.
+//! `custody` one of the stores that must be heard before a block is given up. `seats` has starts beside a job that runs.
 
 mod bounds;
 mod cases;
@@ -19,6 +19,7 @@ mod recovery;
 mod resize;
 mod restart;
 mod search;
+mod seats;
 mod snapshot;
 mod state;
 mod step;

@@ -71,3 +71,8 @@ fn of_two_rival_resizes_at_most_one_goes_on_unless_the_rule_has_a_flaw() {
 fn a_block_is_given_up_only_once_every_store_that_may_have_it_is_heard_or_declared_lost() {
     check("custody");
 }
+
+#[test]
+fn later_starts_take_only_the_seats_that_a_running_job_can_do_without() {
+    check("seats");
+}

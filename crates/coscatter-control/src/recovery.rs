@@ -56,7 +56,7 @@ pub(crate) enum Order {
     /// These ranks stop. The others go on as they were, until those have been started again.
     Dismiss(Vec<Rank>, Stop),
     /// An earlier attempt has given these very processes an epoch.
-    CallOff,
+    CallOff(Ruling),
     /// These ranks would have to stop, but the others may be left over from another run. Their successors get so long to come.
     Defer(Vec<Rank>, Duration),
     /// The running processes have missed the close of this epoch, which ends this commit state. They leave, as the others have.
@@ -64,6 +64,15 @@ pub(crate) enum Order {
     Find,
     /// Ranks let go of any others that they have annexed.
     Annex(Vec<Candidate>),
+}
+
+/// What becomes of the seats that other processes want, now that all members have answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ruling {
+    /// These members give way.
+    pub released: BTreeSet<Rank>,
+    /// The processes of this younger history get no seat.
+    pub outlasted: Option<EpochId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,7 +210,7 @@ impl Attempt {
     /// Passes an order on to the children, and waits for them and for this rank.
     pub fn pass_on(&mut self, mail: &mut Mail, order: &Order) {
         let children = self.roster.topology().children(mail.me);
-        let news = if matches!(order, Order::Promise(..) | Order::CallOff) {
+        let news = if matches!(order, Order::Promise(..) | Order::CallOff(_)) {
             self.news(mail)
         } else {
             News::default()
@@ -220,7 +229,7 @@ impl Attempt {
             Order::Start
             | Order::Abort(_)
             | Order::Dismiss(..)
-            | Order::CallOff
+            | Order::CallOff(_)
             | Order::Defer(..)
             | Order::Leave(..) => return,
         };

@@ -1,7 +1,7 @@
 //! One rank's part in giving up blocks, once an epoch has begun. `history::state::custody` has the rule.
 
 use super::{Control, Saver};
-use coscatter_base::{BlockId, Durability, EpochId, Rank, Stop};
+use coscatter_base::{BlockId, Durability, EpochId, Stop};
 use coscatter_channel::Mail;
 
 impl Control {
@@ -30,31 +30,6 @@ impl Control {
         if self.tenure.add(number, epoch) {
             self.save(mail, Saver::Custody);
         }
-    }
-
-    /// The ranks that share blocks with a replaced store, while that is catching up.
-    ///
-    /// There are none while a rank is away, nor is one that lacks blocks itself among them. Only a newcomer may end those waits.
-    pub(super) fn last_holders(&self, mail: &Mail, is_settled: impl Fn(BlockId) -> bool) -> Vec<Rank> {
-        let replaced = &self.custody.replaced;
-        let Some(coordinator) = self.coordinator.as_ref().filter(|it| {
-            !replaced.is_empty()
-                && !it.sealed
-                && self.number_in_custody(it.epoch()).is_some()
-                && it.missed(mail).is_empty()
-        }) else {
-            return Vec::new();
-        };
-        let topology = coordinator.roster.topology();
-        let owners = topology.primaries(mail.me).into_iter().chain([mail.me]);
-        let has_all = owners.flat_map(|owner| coordinator.commit_state.blocks_of(owner)).all(is_settled);
-        let last = |owner| match [owner, topology.partner(owner)?]
-            .map(|it| replaced.binary_search(&it).or(Err(it)))
-        {
-            [Ok(_), Err(last)] | [Err(last), Ok(_)] => Some(last),
-            _ => None,
-        };
-        topology.ranks().filter_map(last).filter(|&it| it != mail.me || has_all).collect()
     }
 
     /// The number of `epoch`, if that is the last which this rank has stored. A later one asks all holders again.

@@ -11,6 +11,7 @@ mod orders;
 mod other_jobs;
 mod recovering;
 mod saving;
+mod seats;
 mod spares;
 mod vacated;
 
@@ -129,6 +130,7 @@ pub struct Control {
     neighbours: Neighbours,
     annexing: Box<Annexing>,
     emptying: Emptying,
+    seats: Box<seats::Seats>,
     vacancies: Box<Vacancies>,
     out: VecDeque<Output>,
 }
@@ -199,6 +201,7 @@ impl Control {
             beside: Vec::new(),
             neighbours: Neighbours::None,
             annexing: Box::default(),
+            seats: Box::default(),
             vacancies: Box::default(),
             out,
         }
@@ -357,14 +360,20 @@ impl Control {
     /// `is_settled` is as for [`vacancy_message`](Self::vacancy_message).
     pub fn post(&mut self, mail: &mut Mail, bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) {
         self.directory.world.is_leaving = self.is_leaving();
-        self.directory.last_holders = self.last_holders(mail, &is_settled);
+        (self.directory.has_results, self.directory.vacant) = (self.has_results(), self.vacant_seats(mail));
         self.directory.handle(
             mail.now,
             bytes,
             self.coordinator.as_ref().map(|coordinator| || coordinator.missed(mail)),
         );
+        self.directory.vacant.clear();
         self.answer_newcomer(mail);
+        self.seat_post(mail, &is_settled);
         self.vacancy_post(mail, is_settled);
+    }
+
+    pub fn post_refused(&mut self, now: Time, address: SocketAddr) {
+        self.directory.post_refused(now, address);
     }
 
     pub fn coordinator_message(
@@ -392,6 +401,7 @@ impl Control {
 
     pub fn saved(&mut self, mail: &mut Mail, result: Result<(), String>) {
         let saver = self.savers.pop_front();
+        self.seats.disk_seen_at = mail.now;
         // The save for a vote is not tried again: its failure is the round's.
         if !matches!(saver, Some(Saver::Vote(..) | Saver::Probe(..) | Saver::Given | Saver::Custody))
             && let (false, Err(error)) = (std::mem::replace(&mut self.cannot_save, result.is_err()), &result)
@@ -459,7 +469,7 @@ impl Control {
     }
 
     /// `own` is this rank's news for its neighbours.
-    pub fn tick(&mut self, mail: &mut Mail, own: impl FnOnce() -> Heartbeat) {
+    pub fn tick(&mut self, mail: &mut Mail, own: impl Fn() -> Heartbeat) {
         if let Some((_, saver)) = self.resave.take_if(|(at, _)| *at <= mail.now) {
             self.save(mail, saver);
         }
@@ -468,10 +478,11 @@ impl Control {
         }
         self.pursue_handover(mail);
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.tick(mail, own);
+            coordinator.tick(mail, &own);
         }
         self.hear_coordinator(mail);
         self.pass_rival(mail);
+        self.tend_seats(mail, own);
         let voice = match &self.coordinator {
             _ if self.directory.objects() => Voice::AllMemberInfos,
             Some(coordinator) if coordinator.is_detached_rank(mail) && coordinator.proxy(mail).is_none() => {
@@ -489,16 +500,17 @@ impl Control {
         let stop = self.directory.tick(mail.now, voice, away);
         self.out.extend(stop.map(|stop| Output::Stopped(self.with_lost_commit(stop))));
         self.out.extend(self.directory.out.drain(..).map(|(to, post)| Output::Post(to, post)));
-        if let Some((ballot, claims)) = self.refused.take_if(|_| !self.directory.objects()) {
+        let may_answer = self.refused.as_ref().is_some_and(|(_, claims)| self.may_answer(mail.now, claims));
+        if let Some((ballot, claims)) = self.refused.take_if(|_| may_answer && !self.directory.objects()) {
             _ = self.membership_check(mail, ballot, claims);
         }
         if self.wants_attempt() && mail.now >= self.attempt_at {
             self.attempt_at = mail.now + ATTEMPT_GAP;
-            _ = self.membership_check(
-                mail,
-                (self.member_info().incarnation, self.ballot.1.saturating_add(1)),
-                self.directory.claims(mail.now),
-            );
+            let ballot = (self.member_info().incarnation, self.ballot.1.saturating_add(1));
+            let claims = self.directory.claims(mail.now);
+            if self.may_answer(mail.now, &claims) {
+                _ = self.membership_check(mail, ballot, claims);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use crate::membership::fencing::{Claim, Held};
 use crate::recovery::{Attempt, Ballot, Message, News, Order, PendingConfig, Step};
 use coscatter_base::codec::decode;
 use coscatter_base::{
-    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Rank, Roster, Round, Stop,
+    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Rank, Roster, Round, Stop, Time,
 };
 use coscatter_channel::{Mail, Topic};
 use std::collections::BTreeSet;
@@ -87,7 +87,7 @@ impl Control {
         let roster = roster.ok_or(Malformed("a roster with gaps"))?;
         let roster = Arc::new(if self.settings.has(Bug::FlatTree) { roster.flattened() } else { roster });
         self.refused = None;
-        if !self.directory.enrol(mail.now, &claims) {
+        if !self.directory.enrol(mail.now, &claims) || !self.may_answer(mail.now, &claims) {
             self.refused = Some((ballot, claims));
             return Ok(());
         }
@@ -103,7 +103,17 @@ impl Control {
         Ok(())
     }
 
+    /// Whether this process has the seat that a roll call of these `claims` gives it.
+    pub(super) fn may_answer(&self, now: Time, claims: &[Claim]) -> bool {
+        !self.is_released() && self.directory.may_answer(now, claims)
+    }
+
     fn obey(&mut self, mail: &mut Mail, order: Order) {
+        // It has heard of a member since it answered. A new name takes it out of this attempt, and into another roll call.
+        if self.directory.awaits_seat(mail.now) && self.attempt.take().is_some() {
+            self.directory.name_to_pass =
+                self.directory.name_to_pass.max(Some(self.member_info().incarnation));
+        }
         let Some(attempt) = self.attempt.as_mut().filter(|_| !self.directory.has_withdrawn) else { return };
         let is_starting =
             self.coordinator.is_none() && self.settings.job_config.durability == Durability::Stored;
@@ -182,9 +192,12 @@ impl Control {
                 }
                 self.hear_coordinator(mail);
             }
-            Order::Dismiss(..) | Order::CallOff | Order::Defer(..) => {
-                if let Order::Defer(ranks, patience) = order {
-                    self.defer(mail, &ranks, patience);
+            Order::Dismiss(..) | Order::CallOff(_) | Order::Defer(..) => {
+                match &order {
+                    Order::Defer(ranks, patience) => self.defer(mail, ranks, *patience),
+                    Order::Dismiss(ranks, _) => self.directory.dismiss(ranks),
+                    Order::CallOff(ruling) => self.obey_ruling(mail.now, ruling),
+                    _ => {}
                 }
                 self.attempt = None;
                 // The save of a promise may have stood in for that of the epoch, and the membership check has dropped it.

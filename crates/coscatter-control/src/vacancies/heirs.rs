@@ -5,11 +5,13 @@
 
 use crate::history::state::RecoveryState;
 use crate::recovery::Order;
-use coscatter_base::{Rank, Roster, Stop, Time, name_ranks};
+use coscatter_base::{Durability, Rank, Roster, Stop, Time, name_ranks};
 use std::time::Duration;
 
 /// The wait if no store shows that it was replaced. It gives the heirs that are up the time to be heard.
 const SHORT_WAIT: Duration = Duration::from_secs(5);
+/// The wait before a new history. A job that runs on heirs alone greets the seeds several times meanwhile.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Heirs {
@@ -19,9 +21,20 @@ pub(crate) struct Heirs {
     pub wanted: Vec<Rank>,
     short_until: Option<Time>,
     is_expected: bool,
+    first_until: Option<Time>,
 }
 
 impl Heirs {
+    /// The order to wait, if these ranks would begin a new history before they could have heard of a running one.
+    pub fn listen(&mut self, now: Time, all: &RecoveryState, roster: &Roster) -> Option<Order> {
+        let own = &roster.member_infos()[0];
+        let may_have_heirs =
+            own.job_config.durability == Durability::Stored && !own.address.ip().is_loopback();
+        let until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
+        (may_have_heirs && now < until && all.last_epoch().is_none())
+            .then(|| Order::Defer(Vec::new(), until - now))
+    }
+
     /// The order to wait, if `order` would stop the job for stores which an heir may yet bring.
     ///
     /// An absorber's own ranks stop the start once they look beside their stores. So the short wait comes before the job `has_looked`.

@@ -290,6 +290,11 @@ impl Vacancies {
             || self.draining(now, coordinator).any(|it| it.2 == Draining::Moving)
     }
 
+    /// The ranks that moves are replacing, under leases that this voter has recorded.
+    pub fn leased(&self, now: Time) -> impl Iterator<Item = Rank> {
+        self.leases.moves(now).filter(|it| !self.leases.is_revoked(it.id)).flat_map(Move::ranks)
+    }
+
     pub fn rereads_since(&self) -> Time {
         self.holder.rereads_since
     }

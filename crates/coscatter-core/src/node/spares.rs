@@ -44,6 +44,11 @@ impl Node {
     }
 
     /// Takes in any post, which may be such a message.
+    /// Whether the job has let this member go, for a later start of its rank.
+    pub fn is_released(&self) -> bool {
+        self.control.is_released()
+    }
+
     pub(super) fn post(&mut self, post: &[u8]) {
         self.control.post(&mut self.mail, post, is_settled(&self.results, self.control.rereads_since()));
         self.results.reread(self.control.rereads_since());

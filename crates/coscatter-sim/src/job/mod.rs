@@ -5,6 +5,7 @@ mod checkpoints;
 mod notices;
 mod opens;
 mod pools;
+mod releases;
 mod restart;
 mod store;
 mod traffic;
@@ -103,6 +104,8 @@ pub struct Job {
     pub forger: Option<Forger>,
     /// The dead or superseded processes whose pools have not yet been scribbled over.
     orphans: Vec<Pid>,
+    /// The members that have been released, each with the roster of that time.
+    released: BTreeMap<Pid, Arc<Roster>>,
     /// Differs between runs that differ in any frame or its time.
     pub digest: u64,
     pub frames: u64,
@@ -132,6 +135,7 @@ impl Job {
             net: Net::new(&scenario),
             processes: Vec::new(),
             judge: Judge::new(scenario.clone()),
+            released: BTreeMap::new(),
             awaited: None,
             cued_by: None,
             to_damage: 0,

@@ -40,6 +40,7 @@ impl Job {
         process.turn_at = Time::MAX;
         self.wake(pid, wake_at);
         self.carry_out(pid)?;
+        self.check_release(pid)?;
         let queued = self.net.ends[pid].queued_bytes as u64;
         let allowed = self.scenario.job_config.budget_bytes.clamp(2 << 20, 32 << 20)
             + self.scenario.largest_block_bytes();

@@ -232,6 +232,13 @@ impl Net {
         let message = std::mem::take(message);
         let listener = self.reach(now, self.ends[from].machine, to);
         self.arrived.extend(listener.map(|pid| (pid, Event::Post(message))));
+        let (near, far) = (self.ends[from].machine, machine_of(to));
+        let is_refused = self.cut(near, far).or(self.cut(far, near)).is_some_and(|cut| cut.refuses)
+            || (listener.is_none() && self.can_connect(near, far));
+        // No rank cares that a seed is vacant.
+        if is_refused && to.port() != SEED_PORT && self.ends[from].life != Life::Dead {
+            self.arrived.push((from, Event::PostRefused(to)));
+        }
     }
 
     /// The process that a connection from `machine` finds at `address`.

@@ -377,6 +377,7 @@ impl Net {
                 }
             }
         }
+        deliver.extend(std::mem::take(&mut self.posts.refused).into_iter().map(Event::PostRefused));
         self.links.read(node, deliver);
     }
 }

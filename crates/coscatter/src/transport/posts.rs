@@ -7,7 +7,7 @@ use super::handshake::{Failure, Message, Word};
 use super::socket::{Socket, if_ready};
 use bytes::Bytes;
 use coscatter_base::Incarnation;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -33,6 +33,8 @@ pub(super) struct Posts {
     waiting: VecDeque<(SocketAddr, Bytes)>,
     /// Since when a waiting post may have been able to start.
     startable: Option<Instant>,
+    /// Where nobody of this job has listened, until the node is told.
+    pub refused: BTreeSet<SocketAddr>,
 }
 
 impl Posts {
@@ -42,6 +44,7 @@ impl Posts {
             meeting,
             flights: BTreeMap::new(),
             started: 0,
+            refused: BTreeSet::new(),
             waiting: VecDeque::new(),
             startable: None,
         }
@@ -93,8 +96,10 @@ impl Posts {
             }
             at += self.waiting.range(at..).take_while(|(to, _)| busy(*to)).count();
             let Some((to, message)) = self.waiting.remove(at) else { return };
-            if let Err(failure) = self.start(context, to, message) {
-                dial::report(context, UNNAMED, &failure);
+            if let Err(failure) = self.start(context, to, message)
+                && dial::report(context, UNNAMED, &failure)
+            {
+                self.refused.insert(to);
             }
         }
         self.startable = Some(context.now);
@@ -117,7 +122,9 @@ impl Posts {
         match flight.advance(context) {
             Ok(false) => return,
             Ok(true) => {}
-            Err(failure) => _ = dial::report(context, UNNAMED, &failure),
+            Err(failure) => {
+                self.refused.extend(dial::report(context, UNNAMED, &failure).then_some(flight.dial.to))
+            }
         }
         self.flights.remove(&number);
         self.startable = Some(context.now);

@@ -7,6 +7,7 @@ mod custody;
 mod disputes;
 mod origin;
 mod quorums;
+mod release;
 mod resize;
 mod voters;
 

@@ -30,7 +30,7 @@ impl Quorum {
     /// Whether `found` are most of its stores, or the half without the last. No two such sets are apart.
     ///
     /// Of four voters on three hosts, the last is on the host that has two. So the job can do without any one host.
-    fn is_met_by(&self, found: &[u64]) -> bool {
+    pub(super) fn is_met_by(&self, found: &[u64]) -> bool {
         let lacks_last = self.stores.last().is_some_and(|last| !found.contains(last));
         2 * found.len() + usize::from(lacks_last) > self.stores.len()
     }

@@ -20,11 +20,15 @@ impl Directory {
     }
 
     pub(super) fn post_to_seeds(&mut self, post: &Announcement) {
+        self.post_to_named_seeds(post);
         // A contact's port is its own, and the world id tells if that has passed to another job.
-        let contacts = self.contacts.iter().map(|&contact| (contact, 0));
-        let all = self.seeds.iter().map(|&seed| (seed, seed.port())).chain(contacts);
-        let sealed = |(to, port)| (to, self.seal(post, Addressee::Seed(port)));
-        self.out.extend(Vec::from_iter(all.map(sealed)));
+        let sealed = |&to| (to, self.seal(post, Addressee::Seed(0)));
+        self.out.extend(Vec::from_iter(self.contacts.iter().map(sealed)));
+    }
+
+    pub(super) fn post_to_named_seeds(&mut self, post: &Announcement) {
+        let sealed = |&to: &SocketAddr| (to, self.seal(post, Addressee::Seed(to.port())));
+        self.out.extend(Vec::from_iter(self.seeds.iter().map(sealed)));
     }
 
     /// The sender's world comes last, unless its key is that world's alone.

@@ -14,6 +14,9 @@ const KNOWN_GAP: Duration = Duration::from_millis(400);
 /// How often a seed of a large job passes on all the claims that rank 0 may lack.
 const FORWARD_GAP: Duration = Duration::from_millis(250);
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
+/// How often a job that has left its seeds' hosts greets those, and how many of its voters do.
+const BEACON_GAP: Duration = Duration::from_millis(250);
+const BEACONS: usize = 2;
 
 impl Directory {
     pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Announcement {
@@ -26,6 +29,22 @@ impl Directory {
             store,
             roster: None,
             provenance: self.vetting.provenance(),
+        }
+    }
+
+    /// Greets the seeds of a job that meets elsewhere by now. Ranks that start there would otherwise begin a new history.
+    pub(super) fn beacon(&mut self, now: Time) {
+        let me = self.member_info().rank;
+        let is_beacon = |it: &Epoch| it.voters.iter().take(BEACONS).any(|(voter, _)| *voter == me);
+        if self.contacts.is_empty() || !self.epoch.as_deref().is_some_and(is_beacon) {
+            self.beacon_at = None;
+        } else if *self.beacon_at.get_or_insert(now + BEACON_GAP) <= now {
+            self.beacon_at = Some(now + BEACON_GAP);
+            let mut hello = self.greeting(now, Vec::new());
+            if let Announcement::Hello { roster, .. } = &mut hello {
+                *roster = Some(self.roster_digest());
+            }
+            self.post_to_named_seeds(&hello);
         }
     }
 
@@ -196,6 +215,7 @@ impl Directory {
         let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
         [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
             .into_iter()
+            .chain([self.asking.repeat_at, self.beacon_at, self.vetting.recall_at])
             .flatten()
             .min()
     }

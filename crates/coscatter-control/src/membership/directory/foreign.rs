@@ -5,8 +5,8 @@
 //! of a fork from a later one, but the store records which epochs it descends from. One of another timeline holds back too.
 
 use super::*;
-use crate::history::state::{Memory, Origin};
-use crate::membership::fencing::{GRACE, GRACE_STEP};
+use crate::history::state::{Fence, Memory, Origin};
+use crate::membership::fencing::GRACE;
 
 /// A rank that has just woken, or just lost its job, takes that for running. So it must say so twice, this far apart.
 const SECOND_THOUGHT: Duration = Duration::from_millis(500);
@@ -58,8 +58,8 @@ pub(crate) struct Vetting {
     kinship: Kinship,
     has_warned: bool,
     refused_at: Option<Time>,
-    /// For each rival: when it was last asked, and for how long in vain.
-    silences: BTreeMap<Incarnation, (Time, Duration)>,
+    /// Its store is a copy, whose lock shuts nobody out.
+    pub(super) is_copy: bool,
     /// The process to answer, and whether it is of another timeline.
     unanswered: Option<(MemberInfo, bool)>,
     /// See [`Directory::await_successors`].
@@ -74,6 +74,7 @@ impl Vetting {
         let all = labels.iter().chain([memory]);
         Vetting {
             stores: all.filter_map(|it| Some((origin.since_move(it.epoch.clone()?), it.given?))).collect(),
+            is_copy: origin.fence == Fence::Copied,
             ..memory.epoch.as_ref().map(|it| Vetting::of_member(it, origin.timeline)).unwrap_or_default()
         }
     }
@@ -96,8 +97,7 @@ impl Vetting {
     }
 
     /// This rank's older process is alive, and keeps its seat for this `reason`.
-    pub(super) fn hear_rival(&mut self, reason: &str) {
-        self.silences.clear();
+    pub(super) fn warn(&mut self, reason: &str) {
         if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!("{reason}");
         }
@@ -211,10 +211,10 @@ impl Directory {
             }
             None => return,
         };
-        self.vetting.silences.clear();
+        self.asking.end_silences();
         match standing {
             Standing::Free => self.vetting.is_seat_free = true,
-            Standing::Held => self.vetting.hear_rival(
+            Standing::Held => self.vetting.warn(
                 "this rank's older process is alive, in another history than that of this store; \
                  if that process is left over from another run, kill it",
             ),
@@ -225,27 +225,20 @@ impl Directory {
         }
     }
 
-    /// Whether this process must not settle with `rival` yet, since that may be alive in a history that lacks its commit, or on another timeline.
-    pub(super) fn spares(&mut self, now: Time, rival: &Claim) -> bool {
-        let Vetting { stores, kinship, is_seat_free, .. } = &self.vetting;
-        let may_be_apart = *kinship == Kinship::Mixed
-            || stores.iter().any(|(own, _)| rival.has_joined_outside(&Vec::from_iter(own.lineage())));
-        if !may_be_apart || *is_seat_free || rival.member_info.address == self.own.member_info().address {
-            return false;
-        }
-        self.awaits_answer(now, rival, if *kinship == Kinship::Undoubted { GRACE } else { 3 * GRACE })
+    /// Whether `rival` may be alive in a history that lacks this process's commit, or on another timeline.
+    pub(super) fn may_be_apart(&self, rival: &Claim) -> bool {
+        let Vetting { stores, kinship, .. } = &self.vetting;
+        *kinship == Kinship::Mixed
+            || stores.iter().any(|(own, _)| rival.has_joined_outside(&Vec::from_iter(own.lineage())))
     }
 
-    /// Asks `rival` how it stands, unless it has been silent beyond this `patience`.
-    pub(super) fn awaits_answer(&mut self, now: Time, rival: &Claim, patience: Duration) -> bool {
-        let silences = &mut self.vetting.silences;
-        if silences.len() > FEW_MEMBER_INFOS {
-            silences.clear();
-        }
-        // In a long gap this process may have been paused, and the rival was not asked.
-        let (asked_at, silence) = silences.entry(rival.name()).or_insert((now, Duration::ZERO));
-        *silence += now.saturating_sub(std::mem::replace(asked_at, now)).min(GRACE_STEP);
-        let is_spared = *silence < patience;
+    /// Whether this process must not settle with such a `rival` yet. It asks that one how it stands.
+    pub(super) fn spares(&mut self, now: Time, rival: &Claim) -> bool {
+        let patience = if self.vetting.kinship == Kinship::Undoubted { GRACE } else { 3 * GRACE };
+        let is_spared = self.may_be_apart(rival)
+            && !self.vetting.is_seat_free
+            && rival.member_info.address != self.member_info().address
+            && self.asking.silence(now, rival) < patience;
         if is_spared {
             self.challenge(now, rival);
         }

@@ -3,19 +3,21 @@
 
 mod addressee;
 mod announce;
+mod asking;
 mod foreign;
-mod last_holders;
+mod strangers;
 mod worlds;
 
 use super::fencing::{Change, Claim, Contender, Held, MemberSlot, Stamp, Verdict};
 use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use crate::history::state::{CommitId, Epoch, Timeline};
+use asking::Asking;
+pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, SeatPost};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;
 pub(crate) use foreign::{Standing, Vetting};
-use last_holders::Need;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -46,7 +48,8 @@ enum Announcement {
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch and timeline.
     /// Then whether links may know that claim's name. They don't if only the sender's disk recalls it.
-    Taken(Claim, Stamp, Option<(Box<Epoch>, Timeline)>, bool, Need),
+    /// Last, whether its process need not be asked for the seat.
+    Taken(Claim, Stamp, Option<(Box<Epoch>, Timeline)>, bool, bool),
     Waiting(Vec<Rank>),
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
@@ -63,6 +66,7 @@ enum Announcement {
     OtherWorld(Option<Box<MemberInfo>>),
     /// A question or an answer of a takeover's poll, from a process that has no channel to the receiver.
     Poll(Box<MemberInfo>, Vec<u8>),
+    Seat(Box<SeatPost>),
 }
 
 /// How much a rank has to announce.
@@ -117,7 +121,7 @@ pub(crate) struct Directory {
     said_away: BTreeMap<Rank, Time>,
     /// The greatest name that others hold for a process that this one succeeds, if its own is not above it.
     pub name_to_pass: Option<Incarnation>,
-    is_superseded: bool,
+    pub is_superseded: bool,
     /// The process that has this one's seat runs in another history, and so has none of its commits.
     pub is_ousted_by_stranger: bool,
     /// The last epoch that this process has begun, and that of a rank which takes another process for this one's.
@@ -133,8 +137,17 @@ pub(crate) struct Directory {
     /// A rank has greeted this one from a store that has been in an epoch.
     pub has_met_history: bool,
     pub vetting: Vetting,
-    /// The ranks whose processes are to keep their seats for now.
-    pub last_holders: Vec<Rank>,
+    asking: Box<Asking>,
+    stranger: Option<strangers::Stranger>,
+    /// This member has results to keep its seat for.
+    pub has_results: bool,
+    /// Until then it does not know whether it will keep its seat, and passes no rival for its silence.
+    pub truce_until: Time,
+    /// While a post is handled: the ranks whose members need not be asked for their seats.
+    pub vacant: Vec<Rank>,
+    /// The last post, if it was about a seat.
+    pub seat_post: Option<Box<SeatPost>>,
+    beacon_at: Option<Time>,
     /// The last post, if it was of a takeover's poll.
     pub polled: Option<(Box<MemberInfo>, Vec<u8>)>,
     pub out: VecDeque<(SocketAddr, Bytes)>,
@@ -179,7 +192,13 @@ impl Directory {
             has_met_other_size: false,
             has_met_history: false,
             vetting: Vetting::default(),
-            last_holders: Vec::new(),
+            asking: Box::default(),
+            stranger: None,
+            has_results: false,
+            truce_until: Time::ZERO,
+            vacant: Vec::new(),
+            seat_post: None,
+            beacon_at: None,
             polled: None,
             out: VecDeque::new(),
         }
@@ -259,7 +278,7 @@ impl Directory {
         if claim.name() > holder.name() {
             self.post(
                 &holder.member_info,
-                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.served(), true, Need::None),
+                &Announcement::Taken(claim.as_hearsay(), holder.stamp(), self.served(), true, false),
             );
         }
         false
@@ -276,6 +295,13 @@ impl Directory {
         }
         self.changed = self.seats.values().any(|seat| !self.is_enrolled(seat.member_info()));
         self.recalled.clear();
+    }
+
+    /// The last roster's processes of these `ranks` are refused.
+    pub fn dismiss(&mut self, ranks: &[Rank]) {
+        for (rank, &name) in ranks.iter().filter_map(|&it| Some((it, self.enrolled.get(it.index())?))) {
+            self.seats.entry(rank).and_modify(|seat| seat.dismiss(name));
+        }
     }
 
     /// The members that this rank is to save.
@@ -328,7 +354,7 @@ impl Directory {
         let Change::Refused(rival) = change else { return false };
         self.post(
             &member_info,
-            &Announcement::Taken(*rival, stamp, self.served(), is_seated, self.need_of(rank)),
+            &Announcement::Taken(*rival, stamp, self.served(), is_seated, self.vacant.contains(&rank)),
         );
         true
     }
@@ -337,8 +363,16 @@ impl Directory {
         if self.spares(now, rival) {
             return Verdict::Undecided;
         }
+        if let Some(verdict) = self.meet_stranger(now, rival) {
+            return verdict;
+        }
         let (version, lead) = (self.own.version(), self.own.lead());
-        let verdict = self.own.meet(now, rival, sent);
+        let unsettled = self.must_ask(rival).then(|| Box::new(self.own.clone()));
+        let verdict = self.own.meet(now, rival, if now < self.truce_until { Time::ZERO } else { sent });
+        if let Some(unsettled) = unsettled.filter(|_| self.own.has_beaten(rival) && self.asks(now, rival)) {
+            self.own = *unsettled;
+            return Verdict::Undecided;
+        }
         // A proof against the present name says nothing about the start that this process now stands for.
         if self.own.lead() > lead {
             self.name_to_pass = self.name_to_pass.max(Some(self.member_info().incarnation));
@@ -411,6 +445,7 @@ impl Directory {
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         let Some(post) = self.open(now, bytes) else { return };
+        self.relay(now, &post);
         match post {
             Announcement::Hello { claim, others, impatient, away: theirs, store, roster, provenance }
                 if claim.member_info != *self.member_info() =>
@@ -439,15 +474,17 @@ impl Directory {
                     self.post(&member_info, &Announcement::Waiting(missing));
                 }
             }
-            Announcement::Taken(rival, stamp, epoch, is_seated, need) if self.is_rival(&rival) => {
+            Announcement::Taken(rival, stamp, epoch, is_seated, is_vacant) if self.is_rival(&rival) => {
                 epoch.iter().for_each(|(epoch, timeline)| _ = self.compare_store(epoch, *timeline));
                 self.rivals_epoch = epoch.map(|(epoch, _)| epoch).or(self.rivals_epoch.take());
-                if !self.spares_holder(now, &rival, need) {
-                    self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
+                if is_vacant {
+                    self.asking.hear_of_vacancy(now, &rival);
                 }
+                self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
             Announcement::Lacking(member_info) => self.post_all_claims(now, &member_info),
             Announcement::Poll(from, message) => self.polled = Some((from, message)),
+            Announcement::Seat(post) => self.seat_post = Some(post),
             Announcement::Waiting(ranks) if !joined => self.waiting_for = ranks,
             Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
@@ -527,15 +564,17 @@ impl Directory {
         }
         if self.is_rival(&claim) {
             self.meet(now, &claim, Time::ZERO);
+            // The member knows all that there is to know, and would only greet the seeds again.
+            if self.awaits_seat(now)
+                && claim.has_settled_with(&self.own.claim(now))
+                && claim.name() > self.member_info().incarnation
+                && !self.own.has_beaten(&claim)
+            {
+                return;
+            }
             return self.post(
                 &member_info,
-                &Announcement::Taken(
-                    self.own.claim(now),
-                    claim.stamp(),
-                    self.served(),
-                    true,
-                    self.need_of(me),
-                ),
+                &Announcement::Taken(self.own.claim(now), claim.stamp(), self.served(), true, false),
             );
         }
         for claim in &others {
@@ -557,6 +596,8 @@ impl Directory {
         if let Some(founder) = &self.forward_at.take_if(|at| *at <= now).and_then(|_| founder(self)) {
             self.forward(now, founder);
         }
+        self.repeat_questions(now);
+        self.beacon(now);
         if self.owes_hello && now >= self.announced_at + FIRST_GAP {
             self.announce(now, Voice::Quiet, founder(self).as_ref(), away());
         }

@@ -70,6 +70,19 @@ impl Claim {
         self.member_info.incarnation
     }
 
+    /// Its process keeps this through all changes of name.
+    pub fn first_name(&self) -> Incarnation {
+        self.first_name
+    }
+
+    pub fn age(&self) -> Duration {
+        self.age
+    }
+
+    pub fn history(&self) -> Option<EpochId> {
+        self.joined.map(|(history, ..)| history)
+    }
+
     pub fn stamp(&self) -> Stamp {
         Stamp(self.first_name, self.age)
     }
@@ -271,6 +284,15 @@ impl MemberSlot {
         Change::Replaced
     }
 
+    /// The process of this `name` is refused. If it never joined, the member that it has ousted need not stop for it.
+    pub fn dismiss(&mut self, name: Incarnation) {
+        let claim = &mut self.holder.claim;
+        if let Some(ousted) = self.ousted.as_ref().filter(|_| claim.name() == name) {
+            claim.succeeds.retain(|(rival, _)| *rival != ousted.claim.name());
+            claim.version = claim.version.saturating_add(1);
+        }
+    }
+
     /// `member` has joined `epoch`. Another process keeps the seat only if it is known to have started later.
     pub fn join(&mut self, now: Time, member: Claim, epoch: &Epoch) {
         let member = Claim {
@@ -298,6 +320,7 @@ pub(crate) enum Verdict {
 }
 
 /// This process's own claim.
+#[derive(Clone)]
 pub(crate) struct Contender {
     claim: Claim,
     former_names: Vec<Incarnation>,
@@ -379,15 +402,29 @@ impl Contender {
         self.settle(former, Ground::Proof);
     }
 
+    /// Whether it has settled with `rival` for good, so that the rival must stop.
+    pub fn has_beaten(&self, rival: &Claim) -> bool {
+        self.claim.ground(rival.name()) >= Some(Ground::Proof)
+    }
+
+    pub fn is_beaten_by(&self, rival: &Claim) -> bool {
+        let mut names = self.former_names.iter().copied().chain([self.claim.name()]);
+        names.any(|name| rival.ground(name) >= Some(Ground::Proof))
+    }
+
+    /// Settles with `rival` whatever their ages.
+    pub fn beat(&mut self, rival: &Claim) -> Verdict {
+        self.settle(rival.name(), Ground::Proof)
+    }
+
     /// Meets another process of this rank. The news of it was sent no earlier than `sent`.
     pub fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
         self.inherit_command(rival);
         let (own, epochs) = (&self.claim, self.claim.compare_epochs(rival));
-        let mut names = self.former_names.iter().copied().chain([own.name()]);
         if self.former_names.contains(&rival.name()) {
             return self.settle(rival.name(), Ground::Proof);
         }
-        if epochs == Some(Ordering::Less) || names.any(|name| rival.ground(name) >= Some(Ground::Proof)) {
+        if epochs == Some(Ordering::Less) || self.is_beaten_by(rival) {
             return Verdict::Yields;
         }
         // The age of the last start that the rival stands for.

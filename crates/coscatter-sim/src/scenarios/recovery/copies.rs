@@ -19,9 +19,8 @@ fn copied(ranks: &[u32]) -> Stop {
 }
 
 /// Ranks 0 and 1, two of the three voters, hang so long after a round is called, and are started on their stores
-/// after a `transfer`. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that
-/// any caller has heard of that round.
-fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, transfer: Transfer) -> (Trial, Vec<bool>) {
+/// after a `transfer`. Rank 2 survives, or restarts too. Gives that round.
+fn start_beside_a_hung_host(delay: Duration, survives: bool, transfer: Transfer) -> (Trial, Round) {
     let mut trial = job(&[0, 0, 1], 1).declaring_every_loss();
     trial.pass(ms(100));
     let round = trial.call();
@@ -38,6 +37,12 @@ fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, transfer: Tra
         trial.job.lose_disk(Rank(rank as u32), true);
     }
     trial.pass(ms(5000));
+    (trial, round)
+}
+
+/// Then the two wake. Gives the outcomes that any caller has heard of that round.
+fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, transfer: Transfer) -> (Trial, Vec<bool>) {
+    let (mut trial, round) = start_beside_a_hung_host(delay, survives, transfer);
     (0..2).for_each(|pid| trial.job.set_paused(pid, false));
     trial.pass(ms(5000));
     let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.commit_state.outcome(round));
@@ -55,13 +60,16 @@ fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit
     for (transfer, expected) in [(Image::copied as Transfer, copied(&[0, 1])), (Image::moved, moved)] {
         let mut refusals = 0;
         for delay in (0..80).map(|nth| us(250 * nth)) {
-            let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true, transfer);
+            let (trial, commits) = copy_the_stores_of_a_hung_host(delay, true, transfer);
             assert!(!is_split(&commits), "after {delay:?}");
             assert_eq!(trial.stop_of(2), None, "after {delay:?}");
             let Some(stop) = trial.stop_of(3) else { continue };
             assert_eq!(stop, expected);
             refusals += 1;
-            // As each error says to.
+            // Once the originals have woken, the job may go on with them. While they hang, the error's advice must work.
+            let (mut trial, _) = start_beside_a_hung_host(delay, true, transfer);
+            assert_eq!(trial.stop_of(3), Some(stop.clone()));
+            (0..2).for_each(|pid| trial.job.kill(pid));
             if matches!(stop, Stop::Copied { .. }) {
                 restore(&mut trial.job);
             } else {

@@ -315,8 +315,7 @@ fn known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_
 }
 
 #[test]
-#[should_panic(expected = "both holders have been ousted")]
-fn known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop() {
+fn newcomers_for_both_holders_of_a_block_replace_those_one_after_the_other() {
     let mut trial = job(&[0, 1, 2, 3, 4], 0);
     trial.pass(ms(3000));
     // Or the first could catch up before the second is on a roster.
@@ -325,8 +324,9 @@ fn known_issue_newcomers_for_both_holders_of_a_block_oust_those_before_they_stop
     trial.pass(ms(1000));
     trial.job.set_paused(3, false);
     trial.pass(ms(20_000));
-    missing(trial.stop_of(newcomers[0]), &[1, 2]);
-    assert!([1, 2].iter().any(|&pid| trial.stop_of(pid).is_none()), "both holders have been ousted");
+    newcomers.into_iter().for_each(|pid| trial.await_join(pid));
+    let stores = Vec::from_iter((0..5).map(|pid| trial.job.processes[pid].disk.image.clone()));
+    assert!(have_all_blocks(&trial, &stores));
 }
 
 /// The dead rank's successor may need that very store, and cannot greet anybody without its lock.

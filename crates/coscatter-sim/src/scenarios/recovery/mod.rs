@@ -11,8 +11,8 @@ mod leases;
 mod leftovers;
 mod moves;
 mod newcomers;
-mod reimaged;
 mod resizes;
+mod seats;
 mod vetoes;
 
 use super::*;

@@ -166,6 +166,7 @@ impl Peer {
                 Event::Pool(_, pool) => self.pools.push((pool, self.frames.len())),
                 Event::Died(peer, _) => self.deaths.push(peer.0),
                 Event::Post(message) => self.posts.push(message),
+                Event::PostRefused(_) => {}
                 _ => unreachable!("the network delivers nothing else"),
             }
         }
