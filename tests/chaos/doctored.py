@@ -197,6 +197,25 @@ def a_slow_restart_after_another_fault(history):
     history.faults.append({"kind": "reset", "ranks": [0], "begin": earlier, "end": earlier})
 
 
+def a_slow_restart_during(history, kind):
+    a_slow_restart(history)
+    restart, end = history.faults[0], history.faults[0]["end"]
+    restart.update(begin=end - 1, end=end - 1)
+    history.faults.append({"kind": kind, "ranks": [1], "begin": end - 2, "end": end})
+
+
+@breaks(9)
+def a_slow_restart_that_a_pause_outlasts(history):
+    a_slow_restart_during(history, "pause")
+
+
+@breaks(9)
+def a_restart_is_slower_than_a_later_cut_explains(history):
+    a_slow_restart_during(history, "cut")
+    for fault in history.faults:
+        fault.update(begin=fault["begin"] - 5, end=fault["end"] - 5)
+
+
 @breaks(10)
 def survivors_are_not_told(history):
     for call in (call for it in history.rounds.values() for call in it.failures):
@@ -295,6 +314,44 @@ def unavailable_after_a_long_pause(history):
 @breaks(14)
 def unavailable_after_a_short_pause(history):
     a_read_by_a_paused_rank(history, 0.9)
+
+
+@breaks(14)
+def unavailable_6_s_after_a_partition(history):
+    a_read_beside_a_close(history, range(history.size))
+    began = history.by_rank[-1][-1].all[-1]["began"]
+    invent_fault(history, "partition", began - 9, began - 6, [history.size - 1])
+
+
+def a_read_while_the_owner_is_dead(history, kind, strikes_partner, ago=0):
+    """A second fault, which is over so long ago, has struck the partner's host or one that the read does not need."""
+    a_read_beside_a_close(history, range(history.size))
+    began, hosts = history.by_rank[-1][-1].all[-1]["began"], history.hosts
+    needed = [hosts.host_of[it] for it in (hosts.partner(0), 0, history.size - 1)]
+    host = needed[0] if strikes_partner else min(set(hosts.host_of) - set(needed))
+    invent_fault(history, kind, began - ago - 3, began - ago, hosts.ranks[0 if kind == "cut" else host])
+    history.faults[0]["ways"] = [(0, host)] if kind == "cut" else []
+    history.faults.append({"kind": "kill", "ranks": [0], "begin": began - 20, "end": began + 2})
+
+
+@keeps(14)
+def unavailable_while_the_owner_is_dead_and_a_cut_strikes_its_partner(history):
+    a_read_while_the_owner_is_dead(history, "cut", True)
+
+
+@breaks(14)
+def unavailable_while_the_owner_is_dead_and_a_cut_is_elsewhere(history):
+    a_read_while_the_owner_is_dead(history, "cut", False)
+
+
+@breaks(14)
+def unavailable_while_the_owner_is_dead_and_a_partition_is_elsewhere(history):
+    a_read_while_the_owner_is_dead(history, "partition", False)
+
+
+@breaks(14)
+def unavailable_while_the_owner_is_dead_6_s_after_its_partner_was_cut_off(history):
+    a_read_while_the_owner_is_dead(history, "partition", True, ago=6)
 
 
 @breaks(14)

@@ -8,7 +8,7 @@ import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from .faults import CAUSES, is_short_pause
+from .faults import CAUSES, LINGER_SECONDS, RESTARTS, is_short_pause
 
 HANGING_UP = 0.1
 DELAYS = ("pause", "cut", "damage", "slow-link")
@@ -152,13 +152,15 @@ def errors_are_justified(history, tries):
             episodes = history.episodes_between(began, got["t"])
             excused = any(
                 out_of_reach(history, it.single, process, got["owner"])
+                and is_felt(history, it.single, began, got["t"])
                 and not is_short_pause(history, it.single)
                 for it in episodes
                 if it.single
             )
             if not all(it.single for it in episodes):
                 faults = [fault for it in episodes for fault in it.faults]
-                excused |= together_out_of_reach(history, faults, process, got["owner"])
+                felt = [it for it in faults if is_felt(history, it, began, got["t"])]
+                excused |= together_out_of_reach(history, felt, process, got["owner"])
                 excused |= any(met_its_deadline(process, began, got, it) for it in faults)
             excused |= any(met_its_deadline(process, began, got, it.single) for it in episodes if it.single)
             excused |= have_closed(history, got["owner"], got["t"])
@@ -205,12 +207,23 @@ def out_of_reach(history, fault, reader, owner):
     return reader.rank in down or owner in down and (history.bare or history.hosts.partner(owner) in down)
 
 
+def is_felt(history, fault, began, ended):
+    """Whether a fault can bear on a read between these times. A restart can until the next commit."""
+    if ended + history.skew < fault["begin"]:
+        return False
+    over = fault["end"] + LINGER_SECONDS + history.skew
+    return fault["kind"] in RESTARTS or began < over or began < over + history.stalled(fault["end"], began)
+
+
 def together_out_of_reach(history, faults, reader, owner):
-    """The same for faults that overlap. Any may add to a silence, and a rank that visits another host changes the partners."""
-    if any(it["kind"] in ("cut", "partition") for it in faults) or any("visits" in it for it in history.faults):
+    """The same as `out_of_reach` for faults that overlap. Any may add to the silence of a rank that it strikes."""
+    # A rank that visits another host changes the partners, until the fault after that has brought it home.
+    order = sorted(history.faults, key=lambda it: it["begin"])
+    if any("visits" in it and (it in faults or after in faults) for it, after in zip(order, order[1:] + [None])):
         return True
-    struck = {"kind": "pause", "ranks": [rank for it in faults for rank in it["ranks"]]}
-    return out_of_reach(history, struck, reader, owner)
+    ends = {host for it in faults for way in it.get("ways", []) for host in way}
+    struck = [rank for it in faults for rank in it["ranks"]] + [it for end in ends for it in history.hosts.ranks[end]]
+    return out_of_reach(history, {"kind": "pause", "ranks": struck}, reader, owner)
 
 
 def reads_are_served_while_owners_are_down(history):

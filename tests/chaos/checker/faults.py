@@ -11,6 +11,8 @@ CAUSES = {
     "Disk": {"full-disk", "failing-disk", "dead-disks"},
 }
 ELECTION = 2
+# For how long a rank can still be missed after a cut or a partition, until TCP has recovered.
+LINGER_SECONDS = 5
 
 
 def recovery_limit(timeout):
@@ -129,9 +131,15 @@ def nothing_commits_that_lacks_a_vote(history):
 
 
 def final_restart(episode):
-    """The restart that ends an episode, if one does. From then on all ranks are up, so promise 9's time runs."""
-    last = max(episode.faults, key=lambda it: it["end"])
-    return last if last["kind"] in RESTARTS and "fetch" in last else None
+    """The last restart of an episode, if it has one."""
+    restarts = (it for it in episode.faults if it["kind"] in RESTARTS and "fetch" in it)
+    return max(restarts, key=lambda it: it["end"], default=None)
+
+
+def all_are_up(episode, restart):
+    """From when on promise 9's time runs: no fault is left, and TCP has recovered from any that outlasted the restart."""
+    healed = [it["end"] for it in episode.faults if it["kind"] in ("cut", "partition") and it["end"] > restart["end"]]
+    return max([episode.end] + [it + LINGER_SECONDS for it in healed])
 
 
 def rounds_go_on(history):
@@ -149,9 +157,10 @@ def rounds_go_on(history):
             )
         elif (last := final_restart(episode)) and not (last.get("ruin") and history.log_is_lost()):
             if episode.recovery:
-                history.times["restart until commit"].append(took)
-            if took > 5 + last["fetch"] + history.stalled(episode.end, until):
-                yield 9, f"the first commit came {took:.2f} s after the restart of {last}"
+                since = "restart" if last["end"] == episode.end else "fault that outlasts a restart over,"
+                history.times[f"{since} until commit"].append(took)
+            if until > all_are_up(episode, last) + 5 + last["fetch"] + history.stalled(episode.end, until):
+                yield 9, f"the first commit came {took:.2f} s after the restart of {last}, and any later fault"
         if (
             one
             and one["kind"] in ("cut", "strangers")

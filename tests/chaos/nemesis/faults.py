@@ -88,10 +88,7 @@ class Strike:
             if rank in self.losable and how == "damaged":
                 disk.damage(dice)
             elif rank in self.losable and how != "intact":
-                disk.restore(dice.choice(snapshots[:-1] or [{}]) if how == "old" else {})
-                # By turns, as a backup that is copied back and as a volume that is rolled back.
-                if how == "old" and disk.files() and next(job.old_disks) % 2 == 0:
-                    disk.move_to_copy()
+                if job.put_back(rank, dice.choice(snapshots[:-1] or [{}]) if how == "old" else {}):
                     self.fault.setdefault("copied", []).append(rank)
             self.fault["disks"] = how
         if dice.random() < 0.3 and (spare := self._spare()):

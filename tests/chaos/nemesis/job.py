@@ -101,7 +101,11 @@ class Job:
         # Many threads that pass Python's lock from core to core take three times as long to open their stores.
         cores = sorted(os.sched_getaffinity(0))
         cores = [secrets.choice(cores)] if len(self.ranks) > 16 else cores
-        self.valves = [Valve(self.disks[it].folder, RECORDS / f"{it}.syncs", cores) for it in self.ranks if stored]
+        may_lose_power = "all_disks_die_and_then_the_job" in topology.scenes
+        self.valves = [
+            Valve(self.disks[it].folder, RECORDS / f"{it}.syncs", cores, may_lose_power)
+            for it in (self.ranks if stored else [])
+        ]
         self.snapshots, self.old_disks = [[] for _ in self.ranks], itertools.count()
         self.settings = {
             "SIZE": len(self.ranks),
@@ -145,6 +149,13 @@ class Job:
             with self.lock:
                 self.processes[rank] = process
                 self.down.discard(rank)
+
+    def put_back(self, rank, snapshot):
+        """Gives a rank an old disk: by turns a backup that is copied back, and a volume that is rolled back."""
+        self.disks[rank].restore(snapshot)
+        if is_copy := bool(snapshot) and next(self.old_disks) % 2 == 0:
+            self.disks[rank].move_to_copy()
+        return is_copy
 
     def abandon(self, machine):
         """Gives up a machine as a seed, unless it is the last in use: a restart needs one."""

@@ -66,7 +66,7 @@ def names(body):
 
 
 class Valve:
-    def __init__(self, behind, log, cores):
+    def __init__(self, behind, log, cores, may_lose_power):
         """`log` gets the times of the syncs over which the machine itself was slow. It is served on `cores`."""
         self.log = log
         self.behind, self.folder = behind, behind.with_suffix(".valve")
@@ -74,7 +74,8 @@ class Valve:
         self.failing, self.sync_seconds = set(), 0
         self.syncs_left = 0  # before it begins to fail
         self.room_bytes, self.used_bytes = None, 0  # by which files may still grow, if that is limited
-        self.unsynced_bytes = 0
+        # Only a power loss shows whether a sync has reached the disk behind.
+        self.may_lose_power, self.unsynced_bytes = may_lose_power, 0
         self.nodes, self.lookups, self.listings = {}, {}, {}
         self.device = mount(self.folder)
         threading.Thread(target=self._serve, args=[cores], daemon=True).start()
@@ -197,6 +198,8 @@ class Valve:
         return os.posix_fallocate(*struct.unpack_from("3Q", body)) or b""
 
     def fsync(self, node, body):
+        if not self.may_lose_power:
+            return b""
         began, (handle, only_data) = time.time(), struct.unpack_from("QI", body)
         due, self.unsynced_bytes = began + USUAL_SYNC_SECONDS + self.unsynced_bytes / LEAST_BYTES_PER_SECOND, 0
         (os.fdatasync if only_data else os.fsync)(handle)

@@ -67,8 +67,8 @@ def a_voter_forgets(stage):
         fault = first.enter_context(isolated(stage, lagging))
         stage.hold_until_named(lagging, stage.others(lagging), fault["begin"], times=3)
         with isolated(stage, ahead):
-            with stage.killed([bridge], disks="old" if old else "empty"):
-                job.disks[bridge].restore(old)
+            with stage.killed([bridge], disks="old" if old else "empty") as death:
+                death["copied"] = [bridge] * job.put_back(bridge, old)
                 first.close()
             stage.hold(stage.timeout + 3)
 

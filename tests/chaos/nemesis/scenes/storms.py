@@ -18,8 +18,8 @@ class Storm:
 
     def begin(self, sort, ranks, fault):
         ending = contextlib.ExitStack()
-        ending.enter_context(fault)
         self.active.append((sort, ranks, ending))
+        return ending.enter_context(fault)
 
     def victims(self):
         rank = self.stage.pick()
@@ -32,11 +32,10 @@ class Storm:
             return
         self.killed |= set(ranks)
         lost = {"disks": "old" if self.old else "empty", "of": self.losable} if self.losable in ranks else {}
-        self.begin("process", ranks, self.stage.killed(ranks, **lost))
+        fault = self.begin("process", ranks, self.stage.killed(ranks, **lost))
         if lost:
-            disk = self.job.disks[self.losable]
-            now = disk.snapshot()
-            disk.restore(self.old or {})
+            now = self.job.disks[self.losable].snapshot()
+            fault["copied"] = [self.losable] * self.job.put_back(self.losable, self.old or {})
             self.old = self.old or now
         if self.dice.random() < 0.5:
             self.active.pop()[2].close()
