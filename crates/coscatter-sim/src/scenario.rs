@@ -325,6 +325,13 @@ impl Scenario {
         self.places.len()
     }
 
+    /// Whether it takes checkpoints under a budget that no user can set. Their records are then so small that each takes
+    /// seconds, and millions of steps. Only such a job is allowed more for them before it counts as spinning, stuck or late.
+    pub fn has_tiny_records(&self) -> bool {
+        let JobConfig { size, budget_bytes, .. } = self.job_config;
+        self.checkpoint_percent > 0 && budget_bytes < JobConfig::min_budget_bytes(size)
+    }
+
     /// One rank may own all the cells, with three components each.
     pub fn largest_block_bytes(&self) -> u64 {
         8 * 3 * self.cells

@@ -30,8 +30,11 @@ impl Spin {
     pub fn step(&mut self, job: &Job) -> bool {
         let since = |counted: &mut u64, now: u64| now - std::mem::replace(counted, now);
         let mut earned = STEPS_A_VALUE * since(&mut self.values, job.judge.committed_values);
-        let record_bytes = job.scenario.job_config.checkpoint_record_bytes() as u64;
-        earned += STEPS_A_RECORD * since(&mut self.records, job.judge.checkpoints.taken_bytes / record_bytes);
+        if job.scenario.has_tiny_records() {
+            let record_bytes = job.scenario.job_config.checkpoint_record_bytes() as u64;
+            earned +=
+                STEPS_A_RECORD * since(&mut self.records, job.judge.checkpoints.taken_bytes / record_bytes);
+        }
         let has_outcome = since(&mut self.outcomes, job.judge.commits + job.judge.failures) > 0;
         if has_outcome && job.scenario.inputs == Inputs::ManyBuckets {
             let most = FRAMES_A_WRITE * (job.scenario.size() * job.scenario.writes) as u64;

@@ -16,7 +16,12 @@ impl Job {
     }
 
     /// The most that one connection needs to carry the last checkpoint once. A packet takes up to twice the latency.
+    ///
+    /// Records of a size that a user could have get no time.
     pub fn time_to_fetch_checkpoint(&self) -> Duration {
+        if !self.scenario.has_tiny_records() {
+            return Duration::ZERO;
+        }
         let (job_config, hardware) = (self.scenario.job_config, self.scenario.hardware);
         let bytes = self.judge.checkpoints.taken.last().map_or(0, |last| last.bytes.len());
         let window_bytes = job_config.restore_window() as usize * job_config.checkpoint_record_bytes();

@@ -159,13 +159,23 @@ mod tests {
     #[test]
     #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
     fn a_recovery_that_is_100_ms_late_is_caught_under_any_budget() {
+        a_late_recovery_is_caught(false);
+    }
+
+    #[test]
+    #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+    fn a_recovery_that_is_100_ms_late_is_caught_among_checkpoints_too() {
+        a_late_recovery_is_caught(true);
+    }
+
+    fn a_late_recovery_is_caught(checkpoints: bool) {
         for (fault_mix, is_legal) in
             [FaultMix::Single, FaultMix::CrashInRecovery].into_iter().flat_map(|it| [(it, true), (it, false)])
         {
             let verdict = |seed, planted| {
                 let any = Scenario::new(
                     seed,
-                    &Options { fault_mix: Some(fault_mix), planted, ..Options::default() },
+                    &Options { fault_mix: Some(fault_mix), planted, checkpoints, ..Options::default() },
                 );
                 let budget_bytes =
                     if is_legal { JobConfig::min_budget_bytes(any.job_config.size) } else { 128 << 10 };

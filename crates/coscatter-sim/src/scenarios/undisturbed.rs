@@ -6,8 +6,13 @@ use super::*;
 use std::collections::BTreeMap;
 
 impl Trial {
-    /// The time of `round`, as far as it has been called in `job`, among the machines that the ranks now have.
+    /// The time of `round`, as far as it has been called in `job`.
+    ///
+    /// Only with tiny records is it timed as the checkpoint that it may be, and among the machines that the ranks now have.
     pub(crate) fn time_undisturbed(job: &mut Job, round: Round) -> Result<Duration> {
+        if !job.scenario.has_tiny_records() {
+            return Trial::time_exchange(Scenario::clone(&job.scenario), job.judge.shape_as_called(round));
+        }
         let places = Vec::from_iter(job.judge.witnesses.iter().map(|it| job.net.ends[it.pid].machine));
         let scenario = Scenario { seeds: vec![places[0]], places, ..Scenario::clone(&job.scenario) };
         match job.judge.checkpoints.sizes.get(&round) {

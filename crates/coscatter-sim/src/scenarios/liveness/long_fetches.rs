@@ -15,7 +15,6 @@ fn verdict(hangs_at: Duration) -> (Result<Ending>, Duration) {
     let saved = trial.call();
     trial.job.judge.checkpoints.until = Some(saved);
     trial.commit(saved).unwrap();
-    trial.job.scenario = Scenario { checkpoint_percent: 0, ..Scenario::clone(&trial.job.scenario) }.into();
     trial.job.kill(5);
     let (pid, job) = (trial.start_afresh(5, 1), &mut trial.job);
     let mut umpire = Umpire::new(job);

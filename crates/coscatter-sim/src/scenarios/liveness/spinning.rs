@@ -62,6 +62,28 @@ fn only_checkpoints() -> Scenario {
 }
 
 #[test]
+fn under_a_budget_that_a_user_can_set_checkpoints_earn_no_steps_and_their_fetch_no_time() {
+    let mut scenario = only_checkpoints();
+    scenario.job_config.budget_bytes = JobConfig::min_budget_bytes(scenario.job_config.size);
+    let mut trial = Trial::start(scenario).unwrap();
+    trial.job.judge.checkpoints.prescribed = Some((0..8).map(|rank| (Rank(rank), 200_000)).collect());
+    let mut spin = Spin::default();
+    spin.steps_ahead = 1000;
+    let round = trial.call();
+    trial.commit(round).unwrap();
+    spin.step(&trial.job);
+    assert_eq!((spin.steps_ahead, trial.job.time_to_fetch_checkpoint()), (1001, Duration::ZERO));
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_livelock_is_caught_after_checkpoints_have_committed() {
+    let (habits, planted) = (Habits { depth: 1, think: ms(100), ..Habits::default() }, Some(Bug::Livelock));
+    let report = crate::run_scenario(Scenario { habits, planted, ..only_checkpoints() }, 0);
+    assert!(report.checkpoints > 0 && format!("{:#}", report.verdict.unwrap_err()).contains("spinning"));
+}
+
+#[test]
 fn checkpoints_make_up_for_their_steps() {
     let mut trial = Trial::start(only_checkpoints()).unwrap();
     trial.call();
