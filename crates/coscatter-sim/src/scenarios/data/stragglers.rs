@@ -62,6 +62,7 @@ fn a_host_with_a_slow_link_is_named_as_the_last_and_its_link_as_the_cause() {
     let equal = among_equals(SLOW_LINKS, Limit::Link);
     // The slow link must pass this. The known issue below has the bar that equal ones should keep.
     assert!(equal[equal.len() / 2] < 1.5, "{equal:?}");
+    assert!(equal[equal.len() / 4] < 1.25, "{equal:?}");
     is_named_wherever_it_is(SLOW_LINKS, Limit::Link);
 }
 

@@ -68,6 +68,19 @@ fn so_does_a_host_with_a_slow_link() {
     assert!(is_whole, "it is spared for good");
 }
 
+/// So it is in about every other job.
+#[test]
+fn in_some_job_a_host_has_all_its_work_back_one_step_after_its_link_has_recovered() {
+    let recovers_at_once = |seed| {
+        let mut trial = after_a_slow_link(seed);
+        [true, false, false].into_iter().all(|is_any_spared| {
+            trial.step().unwrap();
+            trial.job.processes.iter().any(|it| it.merged.1 < 1.0) == is_any_spared
+        })
+    };
+    assert!((1..=12).any(recovers_at_once));
+}
+
 /// It gets all back only if it ends among the first, but a spared host has the most to send.
 #[test]
 #[should_panic(expected = "still spared")]

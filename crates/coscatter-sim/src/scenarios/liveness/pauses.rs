@@ -63,6 +63,18 @@ fn the_links_of_the_others_do_not_stop_for_a_host_at_half_speed() {
     the_others_do_not_stop(us(50));
 }
 
+/// In three jobs of four, no link waits even at the end.
+#[test]
+fn in_some_job_no_link_stops_for_a_host_at_half_speed_until_its_very_last_entry() {
+    let never_stops = |seed| {
+        let (mut sent, for_slow) = progress(seed, us(50));
+        sent.remove(SLOW);
+        let nothing = vec![0; for_slow.len()];
+        sent.iter().map(|it| busy_and_idle(it, &nothing)).all(|(busy, idle)| 50 * idle <= busy)
+    };
+    assert!((1..=6).any(never_stops));
+}
+
 /// For the sake of news, a rank keeps too little on such a link to bridge the slow host's turns.
 #[test]
 #[should_panic(expected = "busy and idle ticks")]

@@ -119,6 +119,8 @@ fn the_first_step_among_distant_hosts_is_not_much_slower_whatever_the_seed() {
     }));
     let over = |limit| ratios.iter().filter(|&&it| it >= limit).count();
     assert!(over(4.0) <= 3 && over(5.0) == 0, "the first step is slow: {ratios:.1?}");
+    // Jobs that have all become slower fail this before the slowest usual one reaches 4.
+    assert!(ratios.iter().sum::<f64>() / 32.0 < 3.4, "the usual first step is slow: {ratios:.1?}");
 }
 
 /// Host 1's link slows from 100 to 1 Mbit/s after three rounds. Gives the job, and the round that it has just called.
