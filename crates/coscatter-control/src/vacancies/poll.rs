@@ -65,7 +65,7 @@ pub(super) struct Poll {
     /// The owners whose blocks nobody has vouched for, each with those who could.
     pub unheld: BTreeMap<Rank, Vec<Rank>>,
     /// The deputies that have not said that they have their copies, each with its owners.
-    uncopied: BTreeMap<Rank, Vec<Rank>>,
+    pub uncopied: BTreeMap<Rank, Vec<Rank>>,
     leaving: BTreeSet<Rank>,
     pub holders: BTreeSet<Rank>,
     votes: BTreeSet<Rank>,

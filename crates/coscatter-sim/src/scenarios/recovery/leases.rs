@@ -24,8 +24,12 @@ impl Site {
     }
 
     fn of(hosts: usize, ranks: u32, spares: usize) -> Site {
+        Site::with(hosts, ranks, spares, |it| it)
+    }
+
+    fn with(hosts: usize, ranks: u32, spares: usize, change: impl FnOnce(Scenario) -> Scenario) -> Site {
         let placement = Vec::from_iter((0..hosts * ranks as usize).map(|it| (it / ranks as usize) as _));
-        let scenario = Scenario::clone(&job(&placement, 1).job.scenario);
+        let scenario = change(Scenario::clone(&job(&placement, 1).job.scenario));
         let mut trial = Trial::start(Scenario { fault_mix: FaultMix::Moves, ..scenario }).unwrap();
         trial.commit_among(&trial.newest());
         let job = &mut trial.job;
@@ -202,6 +206,85 @@ fn an_absorber_that_reboots_during_a_return_takes_its_share_back() {
     site.launchers[absorber].inherit(&last, Rank(1));
     site.commit();
     site.await_return(1);
+}
+
+/// Host 4 returns for the rank that one absorber has, while another, which has that rank's other copies, is paused.
+///
+/// The other hosts absorb no more, so nothing makes a new copy.
+fn return_beside_a_paused_absorber(planted: Option<Bug>) {
+    let mut site = Site::with(5, 2, 0, |it| Scenario { planted, ..it });
+    site.replace(4);
+    let roster = site.trial.job.processes[0].roster.clone().unwrap();
+    let holder = site.machine_of(roster.topology().partner(Rank(8)).unwrap().index()).unwrap();
+    let [absorbed, other] = [8, 9].map(|it| site.trial.job.newest(Rank(it)));
+    assert_eq!(site.trial.job.net.ends[other].machine, holder, "the holder is no absorber");
+    site.launchers.iter_mut().for_each(|it| it.has_ended = true);
+    let sleepers = site.trial.job.net.machines[holder].residents.clone();
+    sleepers.iter().for_each(|&pid| site.trial.job.set_paused(pid, true));
+    site.run_again(4, ms(0));
+    let end = site.trial.now() + ms(30_000);
+    site.until("time to pass", |site| site.trial.now() > end || site.trial.job.newest(Rank(8)) != absorbed);
+    assert!(site.trial.job.newest(Rank(8)) == absorbed && site.runs(absorbed), "the last holder is shut out");
+    sleepers.iter().for_each(|&pid| site.trial.job.set_paused(pid, false));
+    site.launchers.iter_mut().for_each(|it| it.has_ended = false);
+    site.await_return(4);
+}
+
+#[test]
+fn a_return_waits_for_a_paused_absorber_that_has_the_last_other_copies() {
+    return_beside_a_paused_absorber(None);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+#[should_panic(expected = "the last holder is shut out")]
+fn a_return_that_asks_no_holder_is_caught() {
+    return_beside_a_paused_absorber(Some(Bug::HastyGrant));
+}
+
+/// Promise 28, in its parts. The program starts at once, and the blocks are small.
+#[test]
+fn among_256_hosts_a_round_commits_within_the_timeout_and_5_s_of_a_power_loss() {
+    // A leaf, a parent of other hosts, a voter, and the leader.
+    for (lost, election) in [(200, ms(0)), (1, ms(0)), (51, ms(0)), (0, ms(2000))] {
+        let mut site =
+            Site::with(256, 1, 1, |it| Scenario { timeout: ms(10_000), seeds: vec![0, 1, 2], ..it });
+        site.commit();
+        site.unplug(lost);
+        let refusal = site.until("the refusal", |site| {
+            site.trial.job.judge.witnesses.iter().all(|it| !it.is_alive || it.blame.is_some())
+        });
+        let lease = site.until("a lease", |site| site.launchers[256].grants > 0);
+        let (spare, last) = (site.trial.job.newest(Rank(lost as u32)), site.trial.job.judge.last_commit);
+        let join = site.until("the join", |site| site.trial.job.processes[spare].caller.has_joined);
+        let commit = site
+            .until("a commit", |site| site.trial.job.judge.witnesses.iter().all(|it| it.committed > last));
+        let parts = [refusal, lease, join, commit];
+        assert!(refusal < ms(12_000) + election, "without host {lost}: {parts:?}");
+        assert!(parts.iter().sum::<Duration>() < ms(15_000) + election, "without host {lost}: {parts:?}");
+    }
+}
+
+/// The part that the test above leaves out.
+#[test]
+fn a_spare_of_eight_ranks_fetches_at_over_half_the_speed_of_its_link() {
+    const BLOCK_CELLS: u64 = 20_000;
+    const LINK_BYTES_PER_S: u64 = 4_000_000;
+    let mut site = Site::with(5, 8, 1, |mut it| {
+        (it.timeout, it.hardware.link_bytes_per_s) = (ms(10_000), LINK_BYTES_PER_S);
+        it.job_config = JobConfig { budget_bytes: 256 << 20, keep: 8, ..it.job_config };
+        Scenario { cells: 40 * BLOCK_CELLS, ..it }
+    });
+    let round = site.trial.call();
+    let shape = Shape::sum(crate::workload::Pattern::Calm, 2 * BLOCK_CELLS as usize, 40 * BLOCK_CELLS, 40);
+    site.trial.job.judge.prescribe(round, shape);
+    site.trial.commit(round).unwrap();
+    site.unplug(3);
+    site.await_grants(5, 1);
+    let took =
+        site.until("the joins", |site| site.trial.job.processes[40..].iter().all(|it| it.caller.has_joined));
+    let floor = ms(1000 * 8 * 2 * 8 * BLOCK_CELLS / LINK_BYTES_PER_S);
+    assert!((floor / 2..floor * 2).contains(&took), "{took:?}, where blocks and copies need {floor:?}");
 }
 
 #[test]
