@@ -19,3 +19,33 @@ A reading of the history found these to have been loosened. None of them had hid
 | A script's restart of its rank was tested only with `COSCATTER_WORLD`. | Also with only `COSCATTER_JOB`. The old cases, whose ranks choose different stores, wait out their join: those now count as different worlds. |
 
 A process that oversleeps still lengthens the limits, and so does a light sync that a busy machine holds up in a job that cuts the power. Without that, the test would fail by chance.
+
+## The judges of spinning, stuck and late jobs
+
+Only checkpoints under a budget that no user can set had needed more. All other jobs have the bounds of 0.2 again (`Scenario::has_tiny_records`), and 4,700 seeds passed with those.
+For the jobs that keep the allowances, both judges were given the same planted bugs:
+
+| planted | jobs | the old judges fail | the new ones |
+|---|--:|--:|--:|
+| a livelock | 8 | 8 | 8 |
+| a busy wait | 12 | 5 | the same 5 |
+| a recovery after 5.1 s | 60 | 54 | 53 of those |
+
+The one that is missed is seed 5 of `--checkpoints --fault-mix single`, where the allowance for the checkpoint covers the 0.1 s.
+`a_livelock_is_caught_after_checkpoints_have_committed` and `a_recovery_that_is_100_ms_late_is_caught_among_checkpoints_too` keep two of these.
+
+## A return beside a paused absorber
+
+`a_return_waits_for_a_paused_absorber_that_has_the_last_other_copies` shows the wait again, for 30 simulated seconds. With a grant that asks no holder it fails, as `a_return_that_asks_no_holder_is_caught` checks.
+
+## Four scenes of speed
+
+[Their old bounds](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) fail in some share of all jobs, so any change of timing can turn them red. Only work on speed would end that, and none was done.
+**They are still looser than in 0.2.** But each now fails again if every job gets worse.
+
+| scene | jobs that miss the old bound | added |
+|---|--:|---|
+| links that must not idle | 1 of 4 | One of six jobs must keep the old bound, by the old measure. |
+| the first step among distant hosts | 0 of 32, at a mean of 3.2 | The mean must be under 3.4. |
+| equal links beside a slow one | 28 of 75 | A quarter must be under the old 1.25. |
+| the weight of a link that has recovered | 8 of 16 | One of twelve jobs must keep the old bound. |
