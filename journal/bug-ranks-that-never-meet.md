@@ -21,3 +21,5 @@ Test: `python_is_python3_but_any_other_name_of_a_program_may_be_another_case`.
 |---|---|
 | call one file by other names | A program may do another thing under each name, and `python3.11` may follow `python3.10` in a loop. |
 | change their folder, with a wrapper on only some | The folder as the library is loaded would join them. It would also sum a wrapped program's cases that only their folders tell apart. |
+
+`test_known_issue_ranks_meet_that_change_folder_with_a_wrapper_on_only_some` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Still open** in a named world, whose id has neither.
 
-**Test.** `test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk`.
+**Test.** `test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk`, which is expected to fail with a name.

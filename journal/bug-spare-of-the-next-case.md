@@ -21,6 +21,6 @@ Otherwise it ends at once, and names the difference and the id.
 ## What stays
 
 A launcher of the next case joins if it looks like one of this case. For a spare, that takes cases that differ only in the contents of files, or in values that each machine has for itself.
-A launcher with ranks of its own is compared in its arguments, store, folder and scheduler's job.
+A launcher with ranks of its own is compared in its arguments, store, folder and scheduler's job, and [only without a store](bug-next-case-on-a-default-store.md) in its variables.
 
 Take one machine whose input file has been rewritten for the next case, and one that has rebooted with its own part of the input. Both run the same command on an empty store, and the second must go on.

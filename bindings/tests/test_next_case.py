@@ -44,6 +44,15 @@ def sums(said):
     return [(int(case), int(total)) for case, total in re.findall(r"case (\d+) has (\d+)\.", said)]
 
 
+def first_verdict(text, store):
+    """The first sum of two ranks, or their first warning that they wait for each other."""
+    pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    with subprocess.Popen(["coscatter", "run", "-n2", *script(text, store)], text=True, **pipes) as job:
+        verdict = next(line for line in job.stdout if sums(line) or "another world" in line)
+        job.terminate()
+    return verdict
+
+
 @pytest.mark.parametrize("ranks, argument", [(1, ""), (1, "$case"), (2, "$case")])
 def test_a_loop_of_tries_does_not_give_the_second_case_the_store_of_the_first(tmp_path, ranks, argument):
     tries = f"for try in 0 1; do COSCATTER_RESTARTS=$try case_ $case {argument} && break; done"
@@ -152,6 +161,30 @@ def test_a_replacement_joins_only_the_job_that_it_names(tmp_path):
             job.finish()
             job.events()
             job.seen.clear()
+
+
+def test_without_a_store_a_lost_machines_next_case_is_known_by_its_variables(tmp_path):
+    with Machines(tmp_path) as job:
+        job.environment["CASE"] = "1"
+        job.start([2, 2], store=None)
+        job.kill("m1")
+        job.environment["CASE"] = "2"
+        job.launch("next", "--first-rank=2")
+        job.way_in("next")
+        job.environment |= dict(CASE="1", SSH_TTY="/dev/pts/9")
+        job.boot(1)
+        job.finish()
+
+
+def test_a_replacement_that_names_the_job_may_run_in_another_folder(tmp_path):
+    with Machines(tmp_path) as job:
+        job.wrapper = ["env", f"--chdir={tmp_path}"]
+        job.start([1, 1, 1], store=f"{tmp_path}/{{}}")
+        job.enter = ["env", "--chdir=/", f"COSCATTER_KEY_FILE={tmp_path}/key"]
+        job.kill("m0")
+        job.launch("new", "--first-rank=0", ranks=1)
+        job.launch("new", "--first-rank=0", job.way_in("new"), ranks=1)
+        job.finish()
 
 
 def test_the_name_of_a_world_serves_a_replacement_and_a_spare_in_place_of_the_id(tmp_path):
@@ -275,12 +308,21 @@ def test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another(tmp_pat
     assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
-@pytest.mark.parametrize("successor", ["replacement", "absorbers"])
+@pytest.mark.parametrize(
+    "successor, world",
+    [
+        ("replacement", ""),
+        ("absorbers", ""),
+        pytest.param(
+            "absorbers", "named", marks=pytest.mark.xfail(reason="the rank keeps the last job's command")
+        ),
+    ],
+)
 def test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk(
-    tmp_path, successor
+    tmp_path, successor, world
 ):
     with Machines(tmp_path) as job:
-        job.environment["SLURM_JOB_ID"] = "1"
+        job.environment |= dict(SLURM_JOB_ID="1", COSCATTER_WORLD=world)
         job.start([1, 1, 1], *["--absorb"] * (successor == "absorbers"))
         job.kill("m2")
         if successor == "absorbers":
@@ -315,11 +357,13 @@ def test_a_case_is_tried_again_after_a_run_that_never_joins(tmp_path, before, be
 )
 def test_a_rank_whose_script_passes_over_its_very_first_case_is_not_summed_with_the_others(tmp_path, second):
     text = f"if [ $COSCATTER_RANK = 0 ]; then case_ 1; else {second}; fi"
-    pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    with subprocess.Popen(["coscatter", "run", "-n2", *script(text, tmp_path)], text=True, **pipes) as job:
-        verdict = next(line for line in job.stdout if sums(line) or "another world" in line)
-        job.terminate()
-    assert "have set other variables" in verdict
+    assert "have set other variables" in first_verdict(text, tmp_path)
+
+
+@pytest.mark.xfail(reason="journal/bug-ranks-that-never-meet.md", raises=AssertionError)
+def test_known_issue_ranks_meet_that_change_folder_with_a_wrapper_on_only_some(tmp_path):
+    text = f'cd {tmp_path}; [ $COSCATTER_RANK = 0 ] || VALUE=1 exec "$0" -c "$CASE"; case_ 1'
+    assert sums(first_verdict(text, tmp_path)) == [(1, 2)]
 
 
 @pytest.mark.parametrize(

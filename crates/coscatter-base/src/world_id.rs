@@ -67,6 +67,7 @@ impl WorldId {
             _ if differ(self.launch, other.launch) => Some(OtherId::Launch),
             _ if self.name != other.name => Some(OtherId::Name),
             _ if self.replaces_in(other) || other.replaces_in(self) => None,
+            _ if matches!(self.stage, WorldStage::Replacing(_)) && self.stage == other.stage => None,
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
             }
@@ -143,6 +144,7 @@ impl OtherId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaunchCommand {
     /// Of the launcher's store. In a named world, whose id lacks them, also of its working folder and the scheduler's job.
+    /// With neither a name nor a store, of all that the launcher can see of its case.
     pub digest: u64,
     /// What that launcher is to this process.
     pub role: CommandRole,
@@ -162,8 +164,8 @@ pub enum CommandRole {
 impl LaunchCommand {
     /// What a process is told that may not succeed its rank's last one.
     pub const REFUSAL: &str = "a job with this key and these seeds is still running, and had this rank from a launcher \
-        with another --store, working folder or job of the scheduler. For a fresh job, end the processes of that one, or \
-        give other seeds";
+        with another --store, working folder or job of the scheduler, or without --store with other variables. For a fresh \
+        job, end the processes of that one, or give other seeds";
 
     /// That of a process which the command has started itself.
     pub fn new(digest: u64, has_history: bool) -> LaunchCommand {
@@ -174,5 +176,18 @@ impl LaunchCommand {
     /// An empty store and another command are what a fresh job has, so that is no restart.
     pub fn may_succeed(self, last: LaunchCommand) -> bool {
         self.role != CommandRole::StartedEmpty || self.digest == last.digest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replacement_that_has_taken_the_jobs_site_admits_another_that_has_not_yet() {
+        let id = |folder, stage| WorldId { folder: Some(folder), stage, ..WorldId::default() };
+        let [mut first, second, stale] = [7, 7, 8].map(|job| id(2, WorldStage::Replacing(EpochId(job))));
+        first.complete_from(&id(1, WorldStage::Running(EpochId(7))));
+        assert_eq!([first.compare(&second), first.compare(&stale)], [None, Some(OtherId::Site)]);
     }
 }

@@ -79,7 +79,9 @@ impl LaunchMarks {
         let is_waived = self.is_replacement && self.job.is_none() && has_name;
         // Without a name the site is part of the world's id, and so is always that of the job's last start.
         let site = has_name.then_some([&self.folder, &self.allocation]);
-        (self.own_ranks.contains(&rank) && !is_waived).then_some((site, &self.store))
+        // Each case of a loop gets a new default store, so nothing else tells it from a restart on an empty disk.
+        let traits = (!has_name && self.store.is_none()).then_some(&self.traits.values);
+        (self.own_ranks.contains(&rank) && !is_waived).then_some((site, &self.store, traits))
     }
 }
 

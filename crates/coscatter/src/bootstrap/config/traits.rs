@@ -17,7 +17,7 @@ const MOST_TRAITS: usize = 2048;
 pub(crate) struct LaunchTraits {
     /// Tells the launcher from the job's others.
     pub launcher: u32,
-    values: BTreeMap<u32, u32>,
+    pub(super) values: BTreeMap<u32, u32>,
     /// The number of parts of its store's path.
     store_parts: u8,
 }
