@@ -9,7 +9,9 @@
 **Fix.** A rank looks where those variables come from (`launchers/tasks.rs`). They name a task if the user's command, such as `mpirun`, had them, or if a daemon has handed them down that lacks them itself.
 That covers a launcher inside one of its own kind, and the default store of an outer `coscatter run`. It replaces the special case for `torchrun`.
 
-**Tests.** `test_the_mpiruns_of_two_tasks_do_not_share_a_store`, `test_the_mpiruns_of_two_real_ranks_do_not_share_a_store`.
+**What failed.** That passed with imitated variables, and not under Slurm itself: MPICH passes on all of a task's but `SLURM_PROCID`. The rank now comes from the others. If they don't give it, the task's process id stands in, and a resume needs the error's `COSCATTER_WORLD`.
+
+**Tests.** `test_under_slurm_only_the_launches_of_tasks_are_parts`, `test_the_mpiruns_of_two_tasks_do_not_share_a_store`, `test_the_mpiruns_of_two_real_ranks_do_not_share_a_store`.
 
 **Cost.** A launch that one of several ranks has started, also by `sbatch` and `srun`, needs the error's `COSCATTER_WORLD` to resume a plain run's store.
 

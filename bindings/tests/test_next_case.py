@@ -1,12 +1,13 @@
 """A script's next case gets neither the store nor the ranks of the last, under any launcher and after any takeover."""
 
 import re
+import shlex
 import subprocess
 import sys
 
 import pytest
 from machines import Machines
-from test_launchers import on_own_loopback, torchrun
+from test_launchers import on_own_loopback, on_slurm, torchrun
 from tools import launch, need, run
 
 CASE = """
@@ -295,6 +296,24 @@ def test_the_mpiruns_of_two_real_ranks_do_not_share_a_store(mpi, tmp_path, outer
     inner = mpi.launcher, "-n", 2, *script("case_ $((1 + 9 * TASK))", tmp_path / "store")
     said = run(*outer.split(), "sh", "-c", in_turn, "-", *inner)
     assert sums(said) == [(1, 2)] and "@rank-0`" in said
+
+
+def test_under_slurm_only_the_launches_of_tasks_are_parts(tmp_path):
+    need("mpirun.mpich")
+
+    def nested(outer, inner, store):
+        in_turn = f"""export TASK=${{PMI_RANK:-$SLURM_PROCID}}
+            until [ $TASK = 0 ] || rm {store}.done 2>&-; do sleep 0.05; done
+            "$@"; [ $TASK = 1 ] || touch {store}.done"""
+        words = "sh", "-c", in_turn, "-", *inner.split(), *script("case_ $((1 + 9 * TASK))", store)
+        return f"{outer} {shlex.join(words)}"
+
+    mpirun, srun = "mpirun.mpich -n 2 -ppn 2", "srun -N1 -n2"
+    launches = [f"{it} {shlex.join(script('case_ 1', tmp_path / 'plain'))}" for it in (srun, mpirun)]
+    launches += [nested(f"srun -N{nodes} -n2", mpirun, tmp_path / nodes) for nodes in "12"]
+    launches += [nested(mpirun, srun, tmp_path / "b")]
+    said = on_slurm("salloc", "-N2", "--exclusive", "env", "SLURM_OVERLAP=1", "sh", "-c", ";".join(launches))
+    assert (sums(said), said.count("belongs to the world")) == ([(1, 2)] * 5, 6), said
 
 
 @pytest.mark.parametrize("launcher", ["mpirun.openmpi", "mpirun.mpich", "coscatter run"])

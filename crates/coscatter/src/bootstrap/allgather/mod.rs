@@ -85,7 +85,7 @@ impl Config {
 
         // The first allgather would not do: it lasts until the slowest rank has come, while other connections carry anything.
         let traffic = (rank == 0 && config.interface.is_none()).then(connections::Traffic::now);
-        group.share(Ok(()))?;
+        let tasks = group.share(Ok(config.enclosing.tasks.clone()))?;
         let reserved = (rank == 0).then(|| {
             let ip = match traffic {
                 Some(before) => addresses::seed(&machines, &before.carriers_since(SLOT_BYTES)?),
@@ -106,6 +106,8 @@ impl Config {
         config.forget_launcher();
         // All ranks name their part of the launch after the first.
         config.enclosing.places.iter_mut().for_each(|(rank, _)| *rank = launched_as[0].unwrap_or(*rank));
+        // Only those on one machine may have seen which task has started the launch.
+        config.enclosing.tasks = tasks.into_iter().max_by_key(Vec::len).unwrap_or_default();
         (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)

@@ -18,7 +18,7 @@ pub(super) fn above(pid: &str, variables: &Variables) -> Vec<usize> {
             let task = innermost(&command, &variables).and_then(|(_, claim)| rank_among_several(&claim));
             above(&command, &variables).into_iter().chain(task).collect()
         }
-        None => forwarded(pid, launcher).unwrap_or_default(),
+        None => forwarded(pid, launcher, &claim.machines).unwrap_or_default(),
     }
 }
 
@@ -49,7 +49,7 @@ fn command_of(pid: &str, launcher: &Launcher, claim: &Claim) -> Option<String> {
     ancestors.find(|it| program_name(it).is_some_and(|name| COMMANDS.contains(&&*name)))
 }
 
-fn forwarded(pid: &str, launcher: &Launcher) -> Option<Vec<usize>> {
+fn forwarded(pid: &str, launcher: &Launcher, machines: &Machines) -> Option<Vec<usize>> {
     let (daemon, Nearest { daemon: Daemon::OfRanks(name), handed_down }) = Nearest::above(pid)? else {
         return None;
     };
@@ -62,7 +62,21 @@ fn forwarded(pid: &str, launcher: &Launcher) -> Option<Vec<usize>> {
     };
     let task = |other: &Launcher| {
         let claim = (other.read)(&handed_down).filter(|it| Some(it) != (other.read)(&its_own).as_ref())?;
-        rank_among_several(&claim)
+        let is_overwritten = claim.rank.name == "SLURM_PROCID" && its_own.has("SLURM_PROCID");
+        let rank = rank_among_several(&claim)?;
+        if is_overwritten { slurms_task(&handed_down, machines) } else { Some(rank) }
     };
     Some(LAUNCHERS.iter().rev().filter(is_other).filter_map(task).collect())
+}
+
+/// MPICH passes on all of a task's variables but its rank. Where they don't give that, its process id tells it from others.
+fn slurms_task(variables: &Variables, machines: &Machines) -> Option<usize> {
+    const TASK: &[&str] = &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_GTIDS", "SLURM_TASK_PID"];
+    let pid = variables.get("SLURM_TASK_PID")?;
+    // All ranks must come to the same number.
+    let task = Variables::of_process(pid)
+        .filter(|it| *machines == Machines::One && it.all(TASK) == variables.all(TASK));
+    let numbers =
+        [variables.get("SLURM_GTIDS"), task.as_ref().and_then(|it| it.get("SLURM_PROCID")), Some(pid)];
+    numbers.into_iter().find_map(|it| it?.parse().ok())
 }
