@@ -18,3 +18,4 @@ That covers a launcher inside one of its own kind, and the default store of an o
 ## What stays
 
 An `srun` overwrites the variables of an outer one, and is no ancestor of its ranks. Open MPI passes none to other machines. Such ranks of two tasks have the same ancestors and variables as those of one command that is run twice, which must resume.
+Under Slurm itself they differed only in the step's number and in `srun`'s address. `test_known_issue_the_sruns_of_two_tasks_do_not_share_a_store` shows it.

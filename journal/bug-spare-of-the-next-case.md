@@ -24,3 +24,4 @@ A launcher of the next case joins if it looks like one of this case. For a spare
 A launcher with ranks of its own is compared in its arguments, store, folder and scheduler's job, and [only without a store](bug-next-case-on-a-default-store.md) in its variables.
 
 Take one machine whose input file has been rewritten for the next case, and one that has rebooted with its own part of the input. Both run the same command on an empty store, and the second must go on.
+`test_known_issue_a_next_case_that_differs_only_in_a_file_is_refused` shows it with a spare.

@@ -188,6 +188,16 @@ def test_a_replacement_that_names_the_job_may_run_in_another_folder(tmp_path):
         job.finish()
 
 
+@pytest.mark.xfail(reason="it looks like the lost machine on a new disk", raises=AssertionError)
+def test_known_issue_a_next_case_that_differs_only_in_a_file_is_refused(tmp_path):
+    with Machines(tmp_path) as job:
+        job.start([1, 1, 1])
+        job.kill("m2")
+        (tmp_path / "input").write_text("other parameters")
+        job.launch("next", "--spare", ranks=1)
+        job.way_in("next")
+
+
 def test_the_name_of_a_world_serves_a_replacement_and_a_spare_in_place_of_the_id(tmp_path):
     with Machines(tmp_path) as job:
         job.environment["COSCATTER_WORLD"] = "first"
@@ -298,22 +308,33 @@ def test_the_mpiruns_of_two_real_ranks_do_not_share_a_store(mpi, tmp_path, outer
     assert sums(said) == [(1, 2)] and "@rank-0`" in said
 
 
+def nested(outer, inner, store):
+    in_turn = f"""export TASK=${{PMI_RANK:-$SLURM_PROCID}}
+        until [ $TASK = 0 ] || rm {store}.done 2>&-; do sleep 0.05; done
+        "$@"; [ $TASK = 1 ] || touch {store}.done"""
+    words = "sh", "-c", in_turn, "-", *inner.split(), *script("case_ $((1 + 9 * TASK))", store)
+    return f"{outer} {shlex.join(words)}"
+
+
+def in_allocation(*launches):
+    return on_slurm("salloc", "-N2", "--exclusive", "env", "SLURM_OVERLAP=1", "sh", "-c", ";".join(launches))
+
+
 def test_under_slurm_only_the_launches_of_tasks_are_parts(tmp_path):
     need("mpirun.mpich")
-
-    def nested(outer, inner, store):
-        in_turn = f"""export TASK=${{PMI_RANK:-$SLURM_PROCID}}
-            until [ $TASK = 0 ] || rm {store}.done 2>&-; do sleep 0.05; done
-            "$@"; [ $TASK = 1 ] || touch {store}.done"""
-        words = "sh", "-c", in_turn, "-", *inner.split(), *script("case_ $((1 + 9 * TASK))", store)
-        return f"{outer} {shlex.join(words)}"
 
     mpirun, srun = "mpirun.mpich -n 2 -ppn 2", "srun -N1 -n2"
     launches = [f"{it} {shlex.join(script('case_ 1', tmp_path / 'plain'))}" for it in (srun, mpirun)]
     launches += [nested(f"srun -N{nodes} -n2", mpirun, tmp_path / nodes) for nodes in "12"]
     launches += [nested(mpirun, srun, tmp_path / "b")]
-    said = on_slurm("salloc", "-N2", "--exclusive", "env", "SLURM_OVERLAP=1", "sh", "-c", ";".join(launches))
+    said = in_allocation(*launches)
     assert (sums(said), said.count("belongs to the world")) == ([(1, 2)] * 5, 6), said
+
+
+@pytest.mark.xfail(reason="the inner one overwrites all that shows the task", raises=AssertionError)
+def test_known_issue_the_sruns_of_two_tasks_do_not_share_a_store(tmp_path):
+    said = in_allocation(nested("srun -N2 -n2", "srun -N1 -n2", tmp_path / "store"))
+    assert sums(said) == [(1, 2)]
 
 
 @pytest.mark.parametrize("launcher", ["mpirun.openmpi", "mpirun.mpich", "coscatter run"])
