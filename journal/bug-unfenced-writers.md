@@ -17,12 +17,24 @@ A second link in place of the move of `state`: format 5 takes that for a copy, a
 
 **Cost.** On a network, one more round trip for each listing, and 144 KiB a store. A store that was never on a network pays one listing as it opens. Neither was timed.
 
+## Processes of earlier releases
+
+Two cases were left at first, and a third was found by reading. Now no save goes to a file that an earlier release wrote.
+
+| case | cause | fix | test |
+|---|---|---|---|
+| Any release, with a successor on the file server's full disk | Such a store has no reserve, so it passed for a local one, and both wrote to one file. | The start cuts the unused last 32 KiB off the old file. The new one takes only what the state needs, until the old one has gone. So does any start whose reserve is empty. | `an_upgrade_on_a_full_disk_fences_the_earlier_release_with_room_from_its_file`, `a_start_on_a_full_file_server_never_goes_on_in_the_file_of_an_earlier_release` |
+| Format 4 or older, with a successor on the file server, even with room | Its state names no writer, so nothing called for a new file. | An earlier format does. | `an_upgrade_writes_nothing_to_the_state_file_of_the_release_and_removes_it` |
+| The same, with a save between the last look and the removal | Only a second look after the removal found it, and a kill could come first. | A lease (`F_SETLEASE`) makes the look and the removal one step. It is refused while anybody has the file open for writing, and then the start waits. The second look is gone. | `a_save_of_format_4_is_kept_though_its_successor_is_killed_one_step_later`, `a_start_on_the_file_server_waits_while_a_process_of_format_4_has_its_file_open` |
+| The same, with a successor on a network | A client can neither bar writers nor read a file that is really gone. | The store is refused until the operator has ended the old processes and run `coscatter store restore`. | `a_store_of_format_4_on_a_network_is_refused_unchanged_until_it_is_restored` |
+
+**Wrong guesses.** This page said that no fix was possible for format 4. Marking the store as doubtful during the removal was weighed too, but then a plain kill during an upgrade could need an operator.
+
+**Cost.** Every upgrade makes a new state file. Stores from before 0.1 need one command on a network file system.
+NFS 3 was imitated by opening the file for each write, for lack of a server.
+
 ## What stays
 
-- **Format 4 or older** loses a save that comes between the last look and the removal, if the successor is then killed before it has copied it, or if the file system cannot show it afterwards.
-  NFS, and FUSE by default, hide an open file in place of removing it, so there the gap lies between the second look and the close. No fix is possible: such a process notices only that its file has no name, and no later start can read a file without one.
-  The expected failure is `known_issue_a_save_of_format_4_is_lost_if_its_successor_is_killed_as_it_removes_the_file`.
-- **A store that an earlier release wrote last** has no reserve. On a full disk its first start waits for room on a network, and on the file server goes on in the old file, since nothing tells it from a local store after a reboot:
-  `known_issue_a_start_on_a_full_file_server_does_not_fence_a_process_of_an_earlier_release`.
-- A start still waits if another writer takes the reserve's room first, or if no inode is left.
+- A start waits if another writer takes the room that it has freed, or if no inode is left: `known_issue_a_start_on_a_network_waits_while_others_take_all_the_room_that_it_frees`.
+  It cannot do without: the hung process may overwrite every file that it has, so a save needs a new one.
 - NFS with `nocto` was not tried, for lack of a client. Its reply to a change of attributes should drop the cache as well.

@@ -110,6 +110,7 @@ impl Store {
             let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
             let (mut state, saved) = StateFile::open(&folder, random()?)?;
+            state.check_fenceable(&folder).inspect_err(|_| folder.leave_untouched())?;
             let location = location::locate(&folder, &mut state, saved.as_deref())?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;

@@ -137,6 +137,11 @@ pub(super) struct StateFile {
     stays_exposed: bool,
     /// See [`reserve::is_shared`].
     is_shared: bool,
+    /// An earlier release wrote the state, and so left no reserve, nor a sign of whether the store is shared.
+    /// No save goes to such a file.
+    is_inherited: bool,
+    /// The new file takes only the room that the state needs, until the old one has given up its own.
+    is_cramped: bool,
     /// How many saves the state had when it was read, if its writer may go on. See [`StateFile::retire`].
     unfenced_saves: Option<u64>,
     /// An earlier start may still run on another machine. See [`StateFile::take_over`].
@@ -163,11 +168,14 @@ impl StateFile {
         // It is opened anew: a duplicate of the lock's descriptor would carry the lock into a forked child.
         let file = folder.open(&name.to_string(), OFlags::RDWR)?;
         let is_shared = reserve::is_shared(folder);
+        let is_inherited = predecessors::inherited_slot(&bytes).is_some();
         let state = StateFile {
             is_shared,
+            is_inherited,
+            is_cramped: false,
             unfenced_saves: predecessors::unfenced_slot(&bytes).map(|it| it.saves),
             is_newly_taken: takeover::is_newly_taken(folder, name, &file)?,
-            is_contested: is_shared && !folder.lock.is_new,
+            is_contested: (is_shared && !folder.lock.is_new) || is_inherited,
             file,
             name,
             id: slot.id,
@@ -209,13 +217,6 @@ impl StateFile {
     /// This must succeed before the first save.
     pub fn mend(&mut self, folder: &mut Folder) -> io::Result<()> {
         self.secure(folder)?;
-        // The newest slot may be the only one, and of an earlier format. A torn write of other bytes would spoil it.
-        let (mut header, at) = ([0; FORMAT_BYTES], ((1 - self.spare) * SLOT_BYTES) as u64);
-        self.file.read_at(&mut header, at)?;
-        if !self.is_new() && !self.image.starts_with(&header) {
-            self.file.write_all_at(&self.image, (self.spare * SLOT_BYTES) as u64)?;
-            self.file.sync_data()?;
-        }
         self.write_both(&self.file)
     }
 
@@ -255,7 +256,7 @@ impl StateFile {
 
     /// Writes the file again if it has been cut short.
     pub fn check_length(&self) -> io::Result<()> {
-        if self.is_blank || self.file.metadata()?.len() >= 2 * SLOT_BYTES as u64 {
+        if self.is_blank || self.is_cramped || self.file.metadata()?.len() >= 2 * SLOT_BYTES as u64 {
             return Ok(());
         }
         tracing::warn!("the store's saved state has been cut short, so it is written again");
@@ -265,7 +266,9 @@ impl StateFile {
     fn write_both(&self, file: &File) -> io::Result<()> {
         keep_in_place(file);
         let mut image = self.image.clone();
-        image.resize(SLOT_BYTES, 0);
+        if !self.is_cramped {
+            image.resize(SLOT_BYTES, 0);
+        }
         for at in [1 - self.spare, self.spare] {
             file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
             file.sync_data()?;

@@ -11,6 +11,8 @@ use coscatter::{
     restore_stores,
 };
 use std::fmt::Debug;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -270,24 +272,18 @@ fn a_kill_at_any_sync_of_the_first_start_loses_nothing() {
     );
 }
 
-/// A write that a power loss tears must leave an intact slot, also if the release has left only one.
+/// A hung process may share that file, and a write that a power loss tears could spoil its only slot.
 #[test]
-fn the_first_write_of_the_new_format_spares_the_only_slot_of_the_old() {
-    const SLOT_BYTES: usize = 64 << 10;
-    each(vec![(RELEASED[0], 0), (RELEASED[1], 1), (RELEASED[2], 0), (RELEASED[2], 1)], |(release, only)| {
-        let (mut before, state) = (contents(&fixture(release)), Path::new("rank-0/state"));
-        before.get_mut(state).unwrap()[(1 - only) * SLOT_BYTES..][..SLOT_BYTES].fill(0);
-        let mut written = (0..).map(|syncs| {
-            let (root, mut command) = (copy_of(&before), Command::new(env::current_exe().unwrap()));
-            command.env("UPGRADE_VICTIM", state).env("UPGRADE_SYNCS", syncs.to_string());
-            assert_eq!(run_child(&mut command, root.path(), release).status.signal(), Some(libc::SIGKILL));
-            fs::read(root.path().join(state)).unwrap()
-        });
-        let first = written.find(|bytes| *bytes != before[state]).unwrap();
-        assert!(
-            first.chunks(SLOT_BYTES).nth(only) == before[state].chunks(SLOT_BYTES).nth(only),
-            "{release}"
-        );
+fn an_upgrade_writes_nothing_to_the_state_file_of_the_release_and_removes_it() {
+    each(RELEASED.into(), |release| {
+        let root = stores(release);
+        put_in_place(root.path());
+        let state = root.path().join("rank-0/state");
+        let (mut file, before, mut after) =
+            (fs::File::open(&state).unwrap(), fs::read(&state).unwrap(), Vec::new());
+        resume(root.path(), release);
+        file.read_to_end(&mut after).unwrap();
+        assert!(after == before && file.metadata().unwrap().nlink() == 0, "{release}");
     });
 }
 

@@ -3,7 +3,9 @@
 //! | format | its save counts if | so a takeover |
 //! |---|---|---|
 //! | 5 | `state` is its own file, which it makes anew if that is missing | moves the file aside, and leaves an empty one in its place for good |
-//! | 4 or older | its file has any name | takes that file for the state until it is removed, and reads it before and after |
+//! | 4 or older | its file has any name | takes that file for the state until it is removed, and bars all writers from its last reading until then |
+//!
+//! Only the kernel that has the disk can bar writers. Over a network, the operator must vouch for the end of a process of format 4.
 
 use super::{StateFile, lost, newest_slot, read, step, taken};
 use crate::store::entries::open_in;
@@ -15,16 +17,40 @@ use crate::store::slot::Slot;
 use crate::store::upgrade::Release;
 use rustix::fs::{Mode, OFlags, mkdirat};
 use rustix::io::Errno;
+use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+/// How often a lease is tried, 10 ms apart. A child that is about to `exec` has this process's files for a moment.
+const LEASE_TRIES: usize = 100;
+/// As in Linux's `fcntl.h`.
+const F_SETSIG: libc::c_int = 10;
+
+/// The newest slot of a file, if an earlier release wrote it.
+pub(super) fn inherited_slot(bytes: &[u8]) -> Option<(Release, Slot<'_>)> {
+    let (at, slot) = newest_slot(bytes)?;
+    Some((STATE_FORMAT.split(&bytes[at * SLOT_BYTES..]).0?, slot))
+}
 
 /// The newest slot of a file, if its writer does not notice a takeover before that file is removed.
 pub(super) fn unfenced_slot(bytes: &[u8]) -> Option<Slot<'_>> {
-    let (at, slot) = newest_slot(bytes)?;
-    let release = STATE_FORMAT.split(&bytes[at * SLOT_BYTES..]).0?;
-    matches!(release, Release::Unversioned | Release::Format2 | Release::Format4).then_some(slot)
+    inherited_slot(bytes).filter(|(release, _)| *release <= Release::Format4).map(|(_, slot)| slot)
 }
 
 impl StateFile {
+    /// Fails if no takeover could be sure to see the last save of the state's writer.
+    pub fn check_fenceable(&self, folder: &Folder) -> io::Result<()> {
+        if self.unfenced_saves.is_none_or(|saves| saves == 0) || can_bar_writers(folder, &self.file) {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "it is of format 4 or older, whose processes cannot be shut out on this file system. No result has been \
+             changed. Make sure that all of them have ended, and then run `coscatter store restore FOLDER --as NAME` on \
+             all the job's stores. If the job has already gone on without this store, move it away",
+        ))
+    }
+
     pub(super) fn fence_format_5(&mut self, folder: &Folder) -> io::Result<()> {
         let StateName::Numbered(number) = folder.lock.name else { return Ok(()) };
         if self.is_shared {
@@ -53,21 +79,53 @@ impl StateFile {
         let name = name.to_string();
         let Some(saves) = self.unfenced_saves else { return folder.unlink(&name) };
         let file = open_in(folder.directory(), &name, OFlags::RDONLY)?;
-        let later =
-            |bytes: Vec<u8>| unfenced_slot(&bytes).filter(|it| it.saves > saves).map(|it| it.encode());
-        if later(read(&file)?).is_some() {
+        if can_bar_writers(folder, &file) {
+            bar_writers(&file)?;
+        }
+        if unfenced_slot(&read(&file)?).is_some_and(|it| it.saves > saves) {
             return Err(lost());
         }
         step();
         folder.unlink(&name)?;
         step();
-        // Some file systems read no file that has lost its name.
-        let Some(image) = read(&file).ok().and_then(later) else { return Ok(()) };
-        self.image = image;
-        self.write_both(&self.file)
-            .unwrap_or_else(|error| tracing::warn!("an older process's save is lost: {error}"));
-        Err(lost())
+        Ok(())
     }
+}
+
+fn fcntl(file: &File, command: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    // SAFETY: the commands of this module take a number.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, value) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// A sandbox may have no leases. Where there are some, ending one that is not held gives `EAGAIN`.
+fn can_bar_writers(folder: &Folder, file: &File) -> bool {
+    !folder.is_on_network
+        && !fcntl(file, libc::F_SETLEASE, libc::F_UNLCK).is_err_and(|it| it.kind() != ErrorKind::WouldBlock)
+}
+
+/// Takes a lease, which shows that nobody has `file` open for writing, and holds off whoever opens it so until it is closed.
+///
+/// File servers honour that for their clients, or have the file open for them.
+fn bar_writers(file: &File) -> io::Result<()> {
+    // A lease's owner is signalled when a writer comes, and the usual signal would end the process.
+    let lease =
+        || fcntl(file, F_SETSIG, libc::SIGURG).and_then(|()| fcntl(file, libc::F_SETLEASE, libc::F_RDLCK));
+    for _ in 0..LEASE_TRIES {
+        match lease() {
+            Ok(()) => return fcntl(file, libc::F_SETOWN, 0),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                std::thread::sleep(Duration::from_millis(10))
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Err(io::Error::new(
+        ErrorKind::WouldBlock,
+        "a process of an earlier release still has the state open, so end it",
+    ))
 }
 
 /// A start below `number` may only hang, and then move the empty `state` aside. No file can be moved onto a folder.

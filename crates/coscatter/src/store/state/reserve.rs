@@ -6,7 +6,7 @@ use crate::store::folder::Folder;
 use crate::store::format::SLOT_BYTES;
 use crate::store::names::RESERVE;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// A state file, and the few blocks that a file system needs to record one.
 const BYTES: usize = 2 * SLOT_BYTES + (16 << 10);
@@ -43,4 +43,14 @@ fn write(file: &std::fs::File) -> io::Result<()> {
 /// Gives its room to the disk.
 pub(super) fn spend(folder: &Folder) -> io::Result<()> {
     folder.open_sole(RESERVE)?.map_or(Ok(()), |file| file.set_len(0).and_then(|()| file.sync_all()))
+}
+
+/// Frees the unused end of a state `file`, if two slots of `slot_bytes` then fit. An earlier release has left no reserve.
+pub(super) fn cut(file: &std::fs::File, slot_bytes: usize) -> io::Result<bool> {
+    const END_BYTES: usize = SLOT_BYTES / 2;
+    let (about, rest) = (file.metadata()?, (2 * SLOT_BYTES - END_BYTES) as u64);
+    if 2 * slot_bytes > END_BYTES || about.nlink() > 1 || about.len() < rest {
+        return Ok(false);
+    }
+    file.set_len(rest).and_then(|()| file.sync_all()).map(|()| true)
 }

@@ -51,14 +51,9 @@ impl StateFile {
         }
         self.set_aside(folder, quarantine)?;
         if self.is_contested || is_apart {
-            let moved = self.move_on(folder).or_else(|error| {
-                // Some file systems have one error for all causes.
-                let may_fit = self.is_shared && !is_lost(&error) && reserve::spend(folder).is_ok();
-                if may_fit { self.move_on(folder) } else { Err(error) }
-            });
-            match moved {
+            match self.move_on_with_room(folder) {
                 Err(error) if is_lost(&error) => return Err(error),
-                Err(error) if self.is_shared && !self.is_uncontended => {
+                Err(error) if self.must_move() => {
                     return Err(io::Error::other(format!(
                         "{error}, for the new state file that shuts out an earlier start on another machine"
                     )));
@@ -73,11 +68,33 @@ impl StateFile {
         Ok(())
     }
 
+    fn must_move(&self) -> bool {
+        self.is_inherited || (self.is_shared && !self.is_uncontended)
+    }
+
+    /// Like [`StateFile::move_on`]. Where a new file is a must, it takes room from the reserve, and then from the old file.
+    fn move_on_with_room(&mut self, folder: &mut Folder) -> io::Result<()> {
+        let is_a_must = self.must_move();
+        // Some file systems have one error for all causes.
+        let lacks_room =
+            |moved: &io::Result<()>| is_a_must && moved.as_ref().is_err_and(|error| !is_lost(error));
+        let mut moved = self.move_on(folder);
+        if lacks_room(&moved) && reserve::spend(folder).is_ok() {
+            moved = self.move_on(folder);
+        }
+        if lacks_room(&moved) && reserve::cut(&self.file, self.image.len()).is_ok_and(|is_cut| is_cut) {
+            self.is_cramped = true;
+            moved = self.move_on(folder);
+        }
+        moved
+    }
+
     /// A full disk must not keep a save from being made, so a failure waits for the next call.
     pub fn keep_reserve(&self, folder: &Folder) {
         if self.is_shared {
             // Until its first save the state file has not claimed its own room, which comes first.
-            let _ = if self.is_new() { reserve::mark(folder) } else { reserve::fill(folder) };
+            let _ =
+                if self.is_new() || self.is_cramped { reserve::mark(folder) } else { reserve::fill(folder) };
         }
     }
 
@@ -109,6 +126,10 @@ impl StateFile {
             // Or else damage to this file would bring back an older state.
             self.remove_lower(folder)?;
             self.is_newly_taken = false;
+            if std::mem::take(&mut self.is_cramped) {
+                // If others have taken the room, the store's scrub tries again.
+                let _ = self.write_both(&self.file);
+            }
             self.keep_reserve(folder);
         } else if self.saves == 1 {
             self.keep_reserve(folder);
@@ -170,7 +191,9 @@ impl StateFile {
             crate::store::tests::check_room(folder.directory())?;
             // The header makes earlier releases refuse the store, whatever becomes of `state`.
             let mut blank = STATE_FORMAT.header().to_vec();
-            blank.resize(2 * SLOT_BYTES, 0);
+            if !self.is_cramped {
+                blank.resize(2 * SLOT_BYTES, 0);
+            }
             keep_in_place(&file);
             file.write_all_at(&blank, 0)?;
             file.sync_data().and_then(|()| folder.sync()).map(|()| file)

@@ -127,3 +127,23 @@ fn starts_on_other_machines_and_on_the_file_server_fence_each_other_on_a_full_di
         }
     });
 }
+
+#[test]
+fn an_upgrade_on_a_full_disk_fences_the_earlier_release_with_room_from_its_file() {
+    with_mounts("an_upgrade_on_a_full_disk_fences", |root| {
+        for (format, place) in [(4, "disk"), (5, "disk"), (6, "disk"), (5, "a"), (6, "a")] {
+            let root = root.join(format!("{format}-{place}"));
+            mount(&root, "bindfs disk");
+            assert_eq!(ask(&mut open(&root.join("disk/rank-0")).0, [Save("old".into())]), ["saved"]);
+            fs::write(root.join("disk/rank-0/state"), takeovers::state_of_format(format)).unwrap();
+            let mut filler = fs::File::create(root.join("disk/filler")).unwrap();
+            std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+            let folder = root.join(place).join("rank-0");
+            let mut store = open(&folder).0;
+            assert_eq!(ask(&mut store, [Save("new".into())]), ["saved"], "{}", root.display());
+            assert!(store.folder.lock.name > names::StateName::First, "both write to one file");
+            drop(store);
+            assert_eq!(open(&folder).1.saved.unwrap(), "new");
+        }
+    });
+}

@@ -4,7 +4,8 @@ use super::names::StateName;
 use super::*;
 use std::cell::{Cell, RefCell};
 use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
@@ -188,20 +189,27 @@ fn a_process_that_hangs_between_the_sync_of_a_save_and_its_answer_is_not_told_th
     assert_eq!(save_interrupted(old, 0, false, take_over), Some(false));
 }
 
-/// A store of format 4, and the file of its process.
-fn hung_in_format_4() -> (tempfile::TempDir, Rc<File>) {
-    let (folder, state) =
-        (network(), include_bytes!("../../../tests/stores/state-4-block-4-job-1/rank-0/state"));
+/// A store of format 4, as its file server sees it.
+fn hung_in_format_4() -> tempfile::TempDir {
+    let folder = tempdir().unwrap();
     drop(hung(folder.path(), 0));
-    let own = File::options().read(true).write(true).open(folder.path().join(names::STATE)).unwrap();
-    own.write_all_at(state, 0).unwrap();
-    (folder, own.into())
+    fs::write(folder.path().join(names::STATE), state_of_format(4)).unwrap();
+    folder
+}
+
+pub(super) fn state_of_format(format: u32) -> Vec<u8> {
+    let stores = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores");
+    fs::read(stores.join(format!("state-{format}-block-{format}-job-1/rank-0/state"))).unwrap()
 }
 
 const WOKEN_SAVES: u64 = 9999;
 
-/// Such a process looks only whether its file has been deleted.
-fn save_in_format_4(own: &File) -> bool {
+/// Such a process looks only whether its file has been deleted. As with NFS 3, the server opens the file by its `handle` for each write.
+fn save_in_format_4(handle: &File) -> bool {
+    let path = format!("/proc/self/fd/{}", handle.as_raw_fd());
+    let Ok(own) = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path) else {
+        return false;
+    };
     let mut slot = vec![0; SLOT_BYTES];
     own.read_exact_at(&mut slot, 0).unwrap();
     slot.truncate(Slot::length(&slot).unwrap());
@@ -214,8 +222,8 @@ fn save_in_format_4(own: &File) -> bool {
 
 /// It wakes at the `nth` step of a takeover. Gives whether its save has counted and is lost, unless there are fewer steps.
 fn loses_a_save_of_format_4(nth: usize, is_killed: bool, then: impl FnOnce() + 'static) -> Option<bool> {
-    let ((folder, own), has_woken) = (hung_in_format_4(), Rc::new(Cell::new(false)));
-    let woke = has_woken.clone();
+    let (folder, has_woken) = (hung_in_format_4(), Rc::new(Cell::new(false)));
+    let (own, woke) = (File::open(folder.path().join(names::STATE)).unwrap(), has_woken.clone());
     let wake = move || (woke.set(save_in_format_4(&own)), then()).0;
     let has_counted = save_interrupted(start(folder.path()), nth, is_killed, wake)?;
     let mut next = start(folder.path());
@@ -232,15 +240,37 @@ fn a_save_of_format_4_is_kept_at_whichever_step_of_a_takeover_it_comes() {
     });
 }
 
-/// The save comes between the last look and the removal, and the successor dies before it looks again.
 #[test]
-#[should_panic(expected = "a save that has counted is lost")]
-fn known_issue_a_save_of_format_4_is_lost_if_its_successor_is_killed_as_it_removes_the_file() {
+fn a_save_of_format_4_is_kept_though_its_successor_is_killed_one_step_later() {
     let kill_next = || HOOK.set(Some((0, Box::new(|| resume_unwind(Box::new("killed"))))));
-    let losses =
-        (0..32).filter_map(|nth| loses_a_save_of_format_4(nth, false, kill_next)).filter(|&it| it).count();
-    assert!(losses <= 1, "it has more than one chance");
-    assert_eq!(losses, 0, "a save that has counted is lost");
+    let losses = Vec::from_iter((0..32).filter_map(|nth| loses_a_save_of_format_4(nth, false, kill_next)));
+    assert!(losses.len() >= 7 && !losses.contains(&true), "{losses:?}");
+}
+
+#[test]
+fn a_start_on_the_file_server_waits_while_a_process_of_format_4_has_its_file_open() {
+    let folder = hung_in_format_4();
+    let own = File::options().write(true).open(folder.path().join(names::STATE)).unwrap();
+    let mut new = start(folder.path());
+    assert_eq!(ask(&mut new, [Save("new".into())]), ["error"]);
+    drop(own);
+    assert!(saves(&mut new, "new"));
+    drop(new);
+    assert_eq!(saved(folder.path()), "new");
+}
+
+#[test]
+fn a_store_of_format_4_on_a_network_is_refused_unchanged_until_it_is_restored() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("rank-0");
+    fs::rename(hung_in_format_4().keep(), &folder).unwrap();
+    fs::write(folder.join(ON_NETWORK), "").unwrap();
+    let before = files(&folder);
+    let error = Store::open(Place::Given(folder.clone()), "job").err().unwrap().to_string();
+    assert!(error.contains("coscatter store restore"), "{error}");
+    assert!(files(&folder) == before && fs::read(folder.join(names::STATE)).unwrap() == state_of_format(4));
+    restore_stores(&[&folder], "upgraded").unwrap();
+    assert!(!saved(&folder).is_empty() && saves(&mut start(&folder), "new"));
 }
 
 #[test]
@@ -413,14 +443,27 @@ fn a_successor_on_the_file_server_waits_for_room_if_others_take_that_of_the_rese
 }
 
 #[test]
-#[should_panic(expected = "both write to one file")]
-fn known_issue_a_start_on_a_full_file_server_does_not_fence_a_process_of_an_earlier_release() {
+fn a_start_on_a_full_file_server_never_goes_on_in_the_file_of_an_earlier_release() {
+    for format in [2, 4, 5, 6] {
+        let folder = tempdir().unwrap();
+        drop(hung(folder.path(), 0));
+        fs::write(folder.path().join(names::STATE), state_of_format(format)).unwrap();
+        fs::write(folder.path().join(FULL), "").unwrap();
+        let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+        assert!(!saves(&mut new, "new"), "both write to one file of format {format}");
+        fs::remove_file(folder.path().join(FULL)).unwrap();
+        assert!(saves(&mut new, "new") && new.folder.lock.name > StateName::First);
+    }
+}
+
+/// Its saves need a file that the hung process cannot overwrite.
+#[test]
+#[should_panic(expected = "it waits for room")]
+fn known_issue_a_start_on_a_network_waits_while_others_take_all_the_room_that_it_frees() {
     let folder = network();
-    let old = hung(folder.path(), 0);
-    fs::remove_file(folder.path().join(names::RESERVE)).unwrap();
-    fs::rename(folder.path().join(ON_NETWORK), folder.path().join(FULL)).unwrap();
-    let mut new = start(folder.path());
-    assert!(!saves(&mut new, "new") || new.folder.lock.name > old.folder.lock.name, "both write to one file");
+    let _old = hung(folder.path(), 0);
+    fs::write(folder.path().join(FULL), "").unwrap();
+    assert!(saves(&mut start(folder.path()), "new"), "it waits for room");
 }
 
 #[test]
