@@ -5,7 +5,7 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::fencing::{Claim, Held};
-use crate::history::state::{Blocks, Epoch, Fence, Memory, Origin, Quorum, Tenure};
+use crate::history::state::{Blocks, Epoch, Fence, Memory, Origin, Quorum, Tenure, Timeline};
 use coscatter_base::codec::{append, decode, decode_prefix, encode};
 use coscatter_base::{CommitState, EpochId, Location, Malformed, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,12 @@ pub fn has_only_promised(saved: &[u8]) -> bool {
 /// Where the process that saved this state had the store.
 pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location
+}
+
+/// The timeline that the store with this state is held to.
+pub fn timeline_of(saved: &[u8]) -> Option<Timeline> {
+    let (memory, members) = decode_state(saved).ok()?;
+    memory.epoch.map(|_| members.origin.timeline.unwrap_or_default())
 }
 
 /// Whether a job may count on the `store` that has this state, if only as a voter's. So many of its stores are `here`.

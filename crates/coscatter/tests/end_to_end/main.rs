@@ -13,6 +13,7 @@ mod checkpoints;
 mod crashes;
 mod disks;
 mod durability;
+mod exports;
 mod float_modes;
 mod formats;
 mod fresh_pages;

@@ -7,7 +7,8 @@ use crate::store::{block, foreign, names, state};
 use bytes::Bytes;
 use coscatter_base::codec::{decode, decode_prefix};
 use coscatter_base::{BlockId, Outcome, Record, Round};
-use coscatter_control::history::state::{CommitId, Memory};
+use coscatter_control::history::state::{CommitId, Memory, Timeline};
+use coscatter_control::timeline_of;
 use coscatter_core::Label;
 use rustix::fs::OFlags;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ struct State {
     store: PathBuf,
     id: u64,
     memory: Memory,
+    timeline: Option<Timeline>,
 }
 
 /// It is opened anew for each use, since there can be thousands.
@@ -46,6 +48,14 @@ impl Stores {
             for store in stores_in(folder).map_err(|error| failure(folder, error))? {
                 states.extend(read_store(&store, &mut files).map_err(|error| failure(&store, error))?);
             }
+        }
+        let mut timelines =
+            BTreeMap::from_iter(states.iter().filter_map(|it| Some((it.timeline?, it.store.display()))))
+                .into_values();
+        if let (Some(store), Some(other)) = (timelines.next(), timelines.next()) {
+            return Err(Error::Usage(format!(
+                "{store} and {other} were not restored under one name, so they are of different runs; give the stores of one"
+            )));
         }
         let knowing = || states.iter().filter_map(|it| Some((it.memory.last_known_commit()?, it)));
         let Some((commit, newest)) =
@@ -129,7 +139,12 @@ fn read_store(store: &Path, files: &mut BTreeMap<BlockId, Vec<BlockFile>>) -> io
         }
     }
     Ok(state::peek(&directory).and_then(|(id, saved)| {
-        Some(State { store: store.to_owned(), id, memory: decode_prefix(&saved).ok()?.0 })
+        Some(State {
+            store: store.to_owned(),
+            id,
+            memory: decode_prefix(&saved).ok()?.0,
+            timeline: timeline_of(&saved),
+        })
     }))
 }
 
