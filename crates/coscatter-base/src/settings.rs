@@ -323,6 +323,11 @@ impl JobConfig {
         (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)
     }
 
+    /// Whether a block of a job of so many `ranks` fits into the room for the one that was read last, which is that of two.
+    pub fn can_cache_block_of(&self, ranks: u32) -> bool {
+        ranks >= self.size.div_ceil(2)
+    }
+
     /// The most values in a batch of a read. Two are in hand at once, of 12 bytes a value, with room to grow.
     pub fn read_batch_values(&self) -> usize {
         (self.share(1) / 40).min(1 << 20)

@@ -97,9 +97,9 @@ impl Pass {
 impl Results {
     /// Whether a read of so many cells is answered from the file, if its block is not in memory.
     pub(super) fn is_paged(&self, id: BlockId, cells: usize) -> bool {
-        let size = self.settings.job_config.size;
-        // For the block that was read last, the bound has the room of two of this job's.
-        let is_paged = |ranks: u32| ranks < size && (cells <= FEW_CELLS || ranks < size.div_ceil(2));
+        let job = &self.settings.job_config;
+        let is_paged =
+            |ranks: u32| ranks < job.size && (cells <= FEW_CELLS || !job.can_cache_block_of(ranks));
         self.commit_state.readable().any(|record| record.block(id.owner) == id && is_paged(record.ranks))
     }
 

@@ -27,6 +27,8 @@ const NARROW_PART: usize = 128;
 const STUCK: Duration = Duration::from_millis(250);
 /// The buffers and messages for so many remote values need no more than the engine's emergency reserve.
 const FEW_VALUES: usize = 4096;
+/// How often a read may go over its cells. See [`Scattered::bands`].
+const MOST_BANDS: usize = 64;
 /// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
 const AHEAD: usize = 16;
 
@@ -98,7 +100,9 @@ impl<T: Element> Scattered<T> {
                 (permit.ok_or_else(|| self.not_begun(cells))?, narrow)
             }
         };
-        let (own, mut pieces) = (self.block.lookup(out.len()), pieces(count, PIECE.min(most)).peekable());
+        let in_band = |band: Range<u64>| pieces(count, PIECE.min(most)).zip(std::iter::repeat(band));
+        let (own, mut pieces) =
+            (self.block.lookup(out.len()), self.bands(out.len()).flat_map(in_band).peekable());
         let [mut batch, mut earlier] =
             permit.held.each_mut().map(|buffers| Batch::new(&self.requests, buffers));
         loop {
@@ -107,8 +111,8 @@ impl<T: Element> Scattered<T> {
             batch
                 .make_runs(layout.ranks(), usize::from(most == wide))
                 .map_err(|_| self.no_memory(SMALL_BYTES))?;
-            while let Some(piece) = pieces.next_if(|piece| batch.len() + piece.len() <= most) {
-                self.sift((cells, piece), (&own, out), &mut batch)?;
+            while let Some((piece, band)) = pieces.next_if(|(piece, _)| batch.len() + piece.len() <= most) {
+                self.sift((cells, piece, band), (&own, out), &mut batch)?;
             }
             self.check_room()?;
             // Even if all cells are this rank's, only the engine knows whether the round has expired.
@@ -123,6 +127,17 @@ impl<T: Element> Scattered<T> {
             self.receive(&mut earlier, time_left(), out)?;
             std::mem::swap(&mut batch, &mut earlier);
         }
+    }
+
+    /// The ranges of cells that a read of so many `values` asks for, one after the other.
+    ///
+    /// A holder that has no room for a block answers from its file. A question with cells from all over would scan all of that.
+    fn bands(&self, values: usize) -> impl Iterator<Item = Range<u64>> + use<T> {
+        let job = self.requests.roster().map(|roster| roster.member_infos()[0].job_config);
+        let paging = job.filter(|it| !it.can_cache_block_of(self.record.ranks));
+        let bands = paging.map_or(1, |it| values.div_ceil(it.read_values()).clamp(1, MOST_BANDS)) as u64;
+        let step = self.read_layout().cells() / bands;
+        (0..bands).map(move |nth| nth * step..if nth + 1 < bands { (nth + 1) * step } else { u64::MAX })
     }
 
     /// Waits for whole batches, but not behind a read that is stuck at an absent owner, nor for over half of the time left.
@@ -170,10 +185,10 @@ impl<T: Element> Scattered<T> {
         Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
     }
 
-    /// Reads those cells of a piece that are this rank's, and adds the others to the batch.
+    /// Reads those cells of a piece that are this rank's, and adds the others to the batch if they lie in the band.
     fn sift(
         &self,
-        (cells, piece): (Cells, Range<usize>),
+        (cells, piece, band): (Cells, Range<usize>, Range<u64>),
         (own, out): (&Lookup<T>, &mut [T]),
         batch: &mut Batch,
     ) -> Result<()> {
@@ -187,10 +202,11 @@ impl<T: Element> Scattered<T> {
         let (order, mut front, mut back) = (&mut [0_u16; PIECE][..piece.len()], 0, piece.len());
         for (nth, &cell) in numbers.iter().enumerate() {
             let is_own = cell.wrapping_sub(block.start) < block.end - block.start;
+            let is_wanted = cell.wrapping_sub(band.start) < band.end - band.start;
             (order[front], order[back - 1]) = (nth as u16, nth as u16);
-            (front, back) = (front + usize::from(is_own), back - usize::from(!is_own));
+            (front, back) = (front + usize::from(is_own), back - usize::from(!is_own & is_wanted));
         }
-        let (mine, others) = order.split_at(front);
+        let (mine, others) = (&order[..front], &order[back..]);
         // The batch could otherwise take the last bytes, and leave the engine none for its messages.
         if (batch.len() * width..(batch.len() + others.len()) * width).contains(&FEW_VALUES)
             && let Some(bytes) =

@@ -43,3 +43,42 @@ fn reads_of_dense_and_sparse_rounds_of_one_rank_give_their_values_and_the_fill_o
         }
     });
 }
+
+fn bytes_read() -> u64 {
+    let counts = std::fs::read_to_string("/proc/self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_only_a_few_times() {
+    const CELLS: u64 = 1 << 21;
+    // The count is that of the whole process.
+    if std::env::var_os("COUNTS_READS").is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.args(["--exact", std::thread::current().name().unwrap()]).env("COUNTS_READS", "");
+        let output = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+        return assert!(output.contains(" 1 passed"), "{output}");
+    }
+    let (root, cells) = (tempfile::tempdir().unwrap(), Vec::from_iter(0..CELLS));
+    let values = Vec::from_iter((0..CELLS).map(coscatter_base::mix));
+    job_with(
+        &[1],
+        |config: &mut Config| config.store = Some(root.path().into()),
+        |world| drop(world.scatter(&Layout::blocks(CELLS, 1), Max, &cells, &values).unwrap()),
+    );
+    let resizing = |config: &mut Config| {
+        (config.store, config.resize, config.budget_bytes) = (Some(root.path().into()), true, 256 << 20)
+    };
+    job_with(&[5], resizing, |world| {
+        let result = world.open::<u64>(Round(1), &Layout::blocks(CELLS, 5)).unwrap();
+        world.allreduce(Max, &[1]).unwrap();
+        if world.rank() == 0 {
+            let (cells, before) =
+                (Vec::from_iter(values[..1 << 20].iter().map(|it| it % CELLS)), bytes_read());
+            assert!(result.read(&cells).unwrap().into_iter().eq(cells.iter().map(|&it| values[it as usize])));
+            // It takes 64 requests. Each reads a little beyond its cells, and on a busy machine both holders are asked.
+            let scans = (bytes_read() - before) / (8 * CELLS);
+            assert!((1..20).contains(&scans), "the file was read {scans} times");
+        }
+    });
+}
