@@ -96,6 +96,8 @@ pub(crate) enum Message {
     Done(Ballot, Step, Option<Box<RecoveryState>>, News),
     /// The last entry of an epoch's log, which is decided.
     HandedOver(CommitState),
+    /// Says nothing, but must be acknowledged.
+    Nudge,
 }
 
 /// What goes up with the answers to a membership check, and down with the order to promise.

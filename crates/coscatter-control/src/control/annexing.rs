@@ -9,16 +9,28 @@ use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
 use crate::history::state::{Fence, Memory, RecoveryState, Tenure};
 use crate::membership::members::{Annexation, BlockRuns, SavedMembers};
-use crate::recovery::{Attempt, Step};
-use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, mix};
-use coscatter_channel::Mail;
+use crate::recovery::{Attempt, Message, Step};
+use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, Time, mix};
+use coscatter_channel::{Health, Mail, Topic};
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A channel notices a dead peer only while it has something to deliver.
+const NUDGE_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Annexing {
     held: Vec<Held>,
     /// Requests to annex that the disk has yet to answer. Only the last one's answer counts.
     unanswered: u32,
+    /// When the ranks whose folders are held must next show that they live.
+    nudge_at: Time,
+}
+
+impl Annexing {
+    pub fn wake_at(&self) -> Option<Time> {
+        self.held.first().map(|_| self.nudge_at)
+    }
 }
 
 struct Held {
@@ -127,12 +139,39 @@ impl Control {
         }
     }
 
+    /// Lets the stores go if the attempt has ended, or if a rank has died whose folder is among them. Its successor may be
+    /// started on that folder, and can greet nobody without the lock.
+    pub(super) fn watch_annexed(&mut self, mail: &mut Mail) {
+        if self.annexing.wake_at().is_none_or(|at| mail.now < at) {
+            return;
+        }
+        self.annexing.nudge_at = mail.now + NUDGE_GAP;
+        let mut is_over = self.attempt.is_none();
+        let folders = self.annexing.held.iter().map(|it| it.folder);
+        for rank in folders.filter(|it| it.0 < self.settings.job_config.size && self.attempt.is_some()) {
+            mail.offer(rank, Topic::Recovery, &Message::Nudge);
+            if mail.channels.health(mail.now, rank) >= Health::Silent {
+                // A new name ends the attempt, and rank 0 begins another, in case the rank was only slow.
+                self.directory.name_to_pass =
+                    self.directory.name_to_pass.max(Some(self.directory.member_info().incarnation));
+                is_over = true;
+            }
+        }
+        if is_over {
+            self.release_annexed();
+        }
+    }
+
     /// The disk has annexed `stores`, whose blocks come with the memories in their labels. This rank's has the blocks `own`.
     pub fn annexed(&mut self, mail: &mut Mail, stores: Result<Vec<AnnexedStore>, String>, own: &[BlockId]) {
         if self.emptying == Emptying::Locking {
             return self.drop_vacated(mail, &stores.unwrap_or_default());
         }
         self.annexing.unanswered = self.annexing.unanswered.saturating_sub(1);
+        let holds_any = self.annexing.unanswered == 0 && stores.as_ref().is_ok_and(|it| !it.is_empty());
+        if holds_any && self.attempt.is_none() {
+            return self.annex(Vec::new());
+        }
         let is_asked = |it: &&mut Attempt| it.step == Step::Annex && self.annexing.unanswered == 0;
         let Some(attempt) = self.attempt.as_mut().filter(is_asked) else { return };
         let stores = match stores {

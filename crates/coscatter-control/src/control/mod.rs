@@ -481,6 +481,7 @@ impl Control {
             coordinator.tick(mail, &own);
         }
         self.hear_coordinator(mail);
+        self.watch_annexed(mail);
         self.pass_rival(mail);
         self.tend_seats(mail, own);
         let voice = match &self.coordinator {
@@ -560,7 +561,10 @@ impl Control {
         let (coordinator, resave) =
             (self.coordinator.as_ref().map(Coordinator::wake_at), self.resave.as_ref().map(|(at, _)| *at));
         let attempt = self.wants_attempt().then_some(self.attempt_at);
-        [coordinator, resave, attempt, self.directory.wake_at()].into_iter().flatten().min()
+        [coordinator, resave, attempt, self.directory.wake_at(), self.annexing.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -295,9 +295,8 @@ fn a_new_store_that_has_only_taken_in_another_ranks_blocks_does_not_pass_for_cur
     missing(Some(trial.refuse(&stores)), &[5, 7]);
 }
 
-#[test]
-#[should_panic(expected = "whose ranks were started elsewhere")]
-fn known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_lacks_too() {
+/// Rank 1's block is lost. Rank 4 has moved, and its old folder lies beside rank 3, which holds neither block.
+fn beside_a_left_over_folder() -> (Trial, Vec<Disk>) {
     let (mut trial, stores) = after_a_declared_loss();
     trial.start_all_on(&stores).into_iter().for_each(|pid| trial.await_join(pid));
     trial.job.kill(trial.job.newest(Rank(4)));
@@ -305,10 +304,17 @@ fn known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_
     trial.await_join(moved);
     trial.pass(ms(1000));
     let disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
-    disks[0].beside.borrow_mut().insert(Rank(4), stores[4].clone());
+    disks[3].beside.borrow_mut().insert(Rank(4), stores[4].clone());
+    (trial, disks)
+}
+
+#[test]
+#[should_panic(expected = "whose ranks were started elsewhere")]
+fn known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_lacks_too() {
+    let (mut trial, disks) = beside_a_left_over_folder();
     (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
     trial.pass(ms(20_000));
-    if let Some(stop) = trial.stop_of(trial.job.newest(Rank(0))) {
+    if let Some(stop) = trial.stop_of(trial.job.newest(Rank(3))) {
         panic!("{stop}");
     }
     trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
@@ -331,16 +337,54 @@ fn newcomers_for_both_holders_of_a_block_replace_those_one_after_the_other() {
 
 /// The dead rank's successor may need that very store, and cannot greet anybody without its lock.
 #[test]
-#[should_panic(expected = "the store is still locked")]
-fn known_issue_a_start_that_waits_for_a_dead_rank_keeps_the_stores_that_it_has_annexed() {
-    let mut trial = job(&[0, 1, 2], 0);
-    let mut disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
-    let left = std::mem::replace(&mut disks[2].image, empty(2));
-    disks[1].beside.borrow_mut().insert(Rank(2), left);
+fn a_start_lets_an_annexed_folder_go_at_whichever_moment_its_rank_dies_or_hangs() {
+    for (rank, is_killed) in [(2, true), (2, false), (0, true), (0, false)] {
+        for moment in 0.. {
+            let mut trial = job(&[0, 1, 2], 1);
+            let mut disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
+            let (left, beside) =
+                (std::mem::replace(&mut disks[rank].image, empty(2)), disks[1].beside.clone());
+            beside.borrow_mut().insert(Rank(rank as u32), left);
+            (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
+            let pids = trial.newest();
+            trial.step_until(|job| !job.processes[pids[1]].disk.annexed.is_empty());
+            trial.pass_time(ms(1) * moment).unwrap();
+            if is_killed {
+                trial.job.kill(pids[rank])
+            } else {
+                trial.job.set_paused(pids[rank], true)
+            }
+            // A successor waits so long for a lock.
+            trial.pass(ms(5000));
+            let annexer = &trial.job.processes[pids[1]];
+            if annexer.roster.is_some() {
+                assert!(moment > 2);
+                break;
+            }
+            assert!(annexer.disk.annexed.is_empty(), "the store is still locked");
+            if is_killed {
+                trial.start_on(rank, &beside.take()[&Rank(rank as u32)]);
+            } else {
+                trial.job.set_paused(pids[rank], false);
+            }
+            trial.pass(ms(5000));
+            trial.commit_among(&trial.newest());
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_left_over_stops_a_rank_if_it_has_the_last_good_copy_though_an_earlier_loss_is_kept() {
+    let (mut trial, mut disks) = beside_a_left_over_folder();
+    let block = *disks[4].image.sealed.keys().find(|id| id.owner == Rank(4)).unwrap();
+    for (rank, disk) in (0..).zip(&mut disks) {
+        if disk.image.sealed.contains_key(&block) {
+            disk.flaws.insert(block, crate::disk::Flaw::Rot);
+            trial.job.lose_disk(Rank(rank), false);
+        }
+    }
     (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
-    let pids = trial.newest();
-    trial.step_until(|job| !job.processes[pids[1]].disk.annexed.is_empty());
-    trial.job.kill(pids[2]);
     trial.pass(ms(20_000));
-    assert!(trial.job.processes[pids[1]].disk.annexed.is_empty(), "the store is still locked");
+    let stop = trial.stop_of(trial.job.newest(Rank(3))).expect("the block is given up beside a good copy");
+    assert!(stop.to_string().contains("in rank-4, whose ranks were started elsewhere"), "{stop}");
 }
