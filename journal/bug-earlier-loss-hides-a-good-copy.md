@@ -6,6 +6,10 @@
 
 **Cause.** To end a needless stop, one recorded loss turned off the look at such folders for blocks that are found damaged later.
 
-**Fix.** That change is undone, so the needless stop is back. To end both, ranks must hear whether there is a loss that the epoch did not begin with.
+**Fix.** That change was undone, which brought the needless stop back. Now the count of who has caught up names the lost blocks, where it had only said that there were some.
+A rank stops exactly if a folder beside it has one of them. Saying only whether a loss is new would have left needless stops for new losses.
 
-**Test.** The case that showed it was run again. In the project, only the expected failure of the needless stop would notice that change again.
+**Cost.** About 20 bytes for each lost block, once in an epoch along the tree.
+
+**Tests.** `a_folder_that_is_left_over_stops_no_rank_for_a_lost_block_that_it_lacks_too`, which was the expected failure,
+and `a_folder_that_is_left_over_stops_a_rank_if_it_has_the_last_good_copy_though_an_earlier_loss_is_kept`.

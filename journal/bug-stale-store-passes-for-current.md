@@ -29,4 +29,4 @@ A state records at most 512 runs of lost blocks, and asks again for any beyond t
 | A new store that had only taken in another rank's blocks passed for current. | A block of the last commit stood for a vote, whoever had stored it. | It counts only in a store that has promised that epoch as a rank's own: `a_new_store_that_has_only_taken_in_another_ranks_blocks_does_not_pass_for_current`. |
 | So did a folder that 0.2.0 had annexed. | Every upgraded store answered for its rank. | It needs such a vote too: `a_store_that_was_annexed_does_not_pass_for_its_ranks_current_one`. |
 | A store was refused if 0.2.0 had been killed while upgrading it. | Its state has only a memory, which the new step did not expect. | `a_state_of_format_6_may_have_only_its_memory` |
-| While a lost block was kept, any left-over folder with a kept block stopped a start. | A rank knew only that some block was lost. | **Open.** Comparing with the recorded losses [hid a good copy](bug-earlier-loss-hides-a-good-copy.md), and was undone: `known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_lacks_too`. |
+| While a lost block was kept, any left-over folder with a kept block stopped a start. | A rank knew only that some block was lost. | It hears which. Comparing with the recorded losses came first, and [hid a good copy](bug-earlier-loss-hides-a-good-copy.md). |

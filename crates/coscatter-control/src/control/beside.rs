@@ -120,23 +120,22 @@ impl Control {
 
     /// Whether this process may join, once it has caught up. It may not if a store beside its own has a block that no rank has.
     ///
-    /// Of other ranks' blocks it learns only whether the job `has_loss`. So it waits for that, if such a store has any kept block.
+    /// It hears of the `jobs_losses` once all ranks have caught up. So it waits for that, if such a store has any kept block.
     pub fn find_lost(
         &self,
         commit_state: &CommitState,
         lost: &BTreeSet<BlockId>,
-        has_loss: Option<bool>,
+        jobs_losses: Option<&BTreeSet<BlockId>>,
     ) -> Option<Result<(), Stop>> {
         let naming = |is_missed: &dyn Fn(&BlockId) -> bool| {
             self.name_stores(|store| store.blocks.iter().any(is_missed))
         };
-        let is_kept = |id: &BlockId| commit_state.keeps(*id);
-        let cause = match (naming(&|id| lost.contains(id)), naming(&is_kept)) {
-            (Some(cause), _) => cause,
-            (None, Some(cause)) if has_loss? => cause,
-            _ => return Some(Ok(())),
-        };
-        Some(Err(Stop::CannotJoin { rank: self.settings.rank, cause }))
+        let mut cause = naming(&|id| lost.contains(id));
+        if cause.is_none() && naming(&|id| commit_state.keeps(*id)).is_some() {
+            let lost = jobs_losses?;
+            cause = naming(&|id| lost.contains(id));
+        }
+        Some(cause.map_or(Ok(()), |cause| Err(Stop::CannotJoin { rank: self.settings.rank, cause })))
     }
 
     fn name_stores(&self, is_named: impl Fn(&&OtherStore) -> bool) -> Option<String> {

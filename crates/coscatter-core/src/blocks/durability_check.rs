@@ -1,13 +1,13 @@
-//! Once in each epoch, all ranks learn whether any kept block is on no disk.
+//! Once in each epoch, all ranks learn which kept blocks are on no disk.
 //!
 //! A damaged file may have been any rank's block, since copies stay where an earlier placement put them. So only the
 //! whole job can know that it is not the last. A rank reports up the tree when it and its subtree have caught up.
 
 use super::holders::Holders;
 use super::message::{Count, Message};
-use coscatter_base::{EpochId, Rank};
+use coscatter_base::{BlockId, EpochId, Rank};
 use coscatter_channel::{Mail, Topic};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct DurabilityCheck {
@@ -18,9 +18,9 @@ pub(super) struct DurabilityCheck {
 }
 
 impl DurabilityCheck {
-    /// Whether the job has lost a block, once that is known in this epoch.
-    pub fn has_loss(&self, holders: &Holders) -> Option<bool> {
-        self.total.filter(|total| total.epoch == holders.epoch).map(|total| total.has_loss)
+    /// The blocks that the job has lost, once that is known in this epoch.
+    pub fn losses(&self, holders: &Holders) -> Option<&BTreeSet<BlockId>> {
+        self.total.as_ref().filter(|total| total.epoch == holders.epoch).map(|total| &total.lost)
     }
 
     pub fn hear_subtree(&mut self, child: Rank, count: Count) {
@@ -28,30 +28,30 @@ impl DurabilityCheck {
     }
 
     pub fn hear_total(&mut self, mail: &mut Mail, holders: &Holders, total: Count) {
-        if total.epoch == holders.epoch && self.has_loss(holders).is_none() {
-            self.total = Some(total);
+        if total.epoch == holders.epoch && self.losses(holders).is_none() {
             for child in holders.roster.topology().children(mail.me) {
-                mail.send(child, Topic::Results, &Message::AllCaughtUp(total));
+                mail.send(child, Topic::Results, &Message::AllCaughtUp(total.clone()));
             }
+            self.total = Some(total);
         }
     }
 
     /// This rank has caught up. It reports once, when its children have.
-    pub fn report(&mut self, mail: &mut Mail, holders: &Holders, mut has_loss: bool) {
+    pub fn report(&mut self, mail: &mut Mail, holders: &Holders, own: impl Iterator<Item = BlockId>) {
         let (epoch, topology) = (holders.epoch, holders.roster.topology());
         if self.reported == Some(epoch) {
             return;
         }
-        for child in topology.children(mail.me) {
-            let Some(count) = self.subtrees.get(&child).filter(|count| count.epoch == epoch) else { return };
-            has_loss |= count.has_loss;
-        }
+        let count = |child| self.subtrees.get(&child).filter(|count| count.epoch == epoch);
+        let Some(counts) = Option::<Vec<_>>::from_iter(topology.children(mail.me).into_iter().map(count))
+        else {
+            return;
+        };
+        let lost = counts.into_iter().flat_map(|count| &count.lost).copied().chain(own).collect();
         self.reported = Some(epoch);
         match topology.parent(mail.me) {
-            Some(parent) => {
-                _ = mail.send(parent, Topic::Results, &Message::CaughtUp(Count { epoch, has_loss }))
-            }
-            None => self.hear_total(mail, holders, Count { epoch, has_loss }),
+            Some(parent) => _ = mail.send(parent, Topic::Results, &Message::CaughtUp(Count { epoch, lost })),
+            None => self.hear_total(mail, holders, Count { epoch, lost }),
         }
     }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use coscatter_base::{BlockId, EpochId, Incarnation, Rank};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Pairs a question with its reply.
 pub(super) type Nonce = u64;
@@ -105,10 +106,10 @@ pub(super) enum Refusal {
 }
 
 /// What some ranks found when they had caught up.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Count {
     pub epoch: EpochId,
-    pub has_loss: bool,
+    pub lost: BTreeSet<BlockId>,
 }
 
 #[cfg(test)]

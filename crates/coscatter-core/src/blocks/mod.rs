@@ -209,9 +209,13 @@ impl Results {
         self.holders.as_ref().map(|it| it.epoch)
     }
 
-    /// Whether any rank has such a block, once all have caught up.
+    /// The same for all ranks, once they have caught up.
+    pub fn jobs_losses(&self) -> Option<&BTreeSet<BlockId>> {
+        self.durability_check.losses(self.holders.as_ref()?)
+    }
+
     pub fn has_loss(&self) -> Option<bool> {
-        self.durability_check.has_loss(self.holders.as_ref()?)
+        self.jobs_losses().map(|lost| !lost.is_empty())
     }
 
     /// Whether a block is sound on this rank's disk, or is known to be on none, so that no wait would bring it back.
@@ -284,9 +288,10 @@ impl Results {
         };
         let (is_done, has_lost_any) = (self.has_caught_up(), self.has_lost_any());
         if is_done {
-            self.durability_check.report(mail, holders, has_lost_any);
+            let lost = self.repair.lost().iter().chain(self.checkpoints.lost());
+            self.durability_check.report(mail, holders, lost.copied());
         }
-        let has_loss = self.durability_check.has_loss(holders);
+        let has_loss = self.has_loss();
         if has_loss == Some(false) {
             self.drop_annexed(|_| true);
         }

@@ -146,7 +146,7 @@ impl Asker {
 
     /// What the store is told to do with its damaged files, if anything, when the other rank is whole.
     fn verdict(&mut self) -> Option<&'static str> {
-        self.hear(Message::CaughtUp(message::Count { epoch: EpochId(1), has_loss: false }));
+        self.hear(Message::CaughtUp(message::Count { epoch: EpochId(1), lost: BTreeSet::new() }));
         self.results.settle_damaged(&mut self.mail, true);
         self.results.block_store.disk.drain(..).find_map(|request| match request {
             DiskRequest::DropDamaged => Some("drop"),

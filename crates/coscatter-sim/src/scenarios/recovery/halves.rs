@@ -309,8 +309,7 @@ fn beside_a_left_over_folder() -> (Trial, Vec<Disk>) {
 }
 
 #[test]
-#[should_panic(expected = "whose ranks were started elsewhere")]
-fn known_issue_a_folder_that_is_left_over_stops_a_rank_for_a_lost_block_that_it_lacks_too() {
+fn a_folder_that_is_left_over_stops_no_rank_for_a_lost_block_that_it_lacks_too() {
     let (mut trial, disks) = beside_a_left_over_folder();
     (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
     trial.pass(ms(20_000));
