@@ -10,4 +10,7 @@
 
 **The fix broke** exports in a user namespace, which refuses a list with unmapped ids. Its recheck found that. Now the two lists are compared afterwards, and if they differ, the group and the list get no rights.
 
+**That in turn** let in a user whom the list had denied what others could do. So others now lose their rights too:
+`test_a_user_whom_an_access_list_denies_gains_nothing_if_the_list_cannot_be_kept`.
+
 **Test.** `test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none`, which fails without the fix.

@@ -177,6 +177,16 @@ def test_a_file_that_is_replaced_keeps_its_access_list_and_gains_none(job, tmp_p
     assert is_same(out, job / "2.npy") and access() == before
 
 
+def test_a_user_whom_an_access_list_denies_gains_nothing_if_the_list_cannot_be_kept(job, tmp_path):
+    out = tmp_path / "out.npy"
+    out.touch()
+    entries = (1, 6, -1), (2, 0, 5000), (4, 4, -1), (16, 4, -1), (32, 4, -1)
+    rights = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in entries)
+    os.setxattr(out, "system.posix_acl_access", rights)
+    run("unshare", "--map-root-user", "coscatter", "export", f"--store={job}/store", "--tag=2", out)
+    assert out.stat().st_mode & 0o777 == 0o600
+
+
 def test_an_export_succeeds_in_a_folder_that_cannot_be_listed(job, tmp_path):
     need("setpriv")
     (folder := tmp_path / "drop").mkdir(0o300)

@@ -53,7 +53,7 @@ fn access_list(path: &Path) -> Option<Vec<u8>> {
 }
 
 /// Lets those use `file` who could use the `replaced` one at `target`. If its group or its access list cannot be kept,
-/// ours get no rights.
+/// ours get no rights. Others then get none that the old group or list may have denied somebody.
 fn take_access(file: &NamedTempFile, target: &Path, replaced: &Metadata) -> io::Result<()> {
     let (group, list) = (Some(replaced.gid()), access_list(target));
     let has_group = fchown(file, Some(replaced.uid()), group).or_else(|_| fchown(file, None, group)).is_ok();
@@ -67,7 +67,11 @@ fn take_access(file: &NamedTempFile, target: &Path, replaced: &Metadata) -> io::
         };
         allow(0o777)?;
     }
-    if has_group && access_list(file.path()) == list { Ok(()) } else { allow(0o707) }
+    if has_group && access_list(file.path()) == list {
+        Ok(())
+    } else {
+        allow(0o700 | if list.is_some() { 0 } else { replaced.mode() >> 3 & 0o7 })
+    }
 }
 
 pub fn write(args: &Args) -> Result<ExitCode> {
