@@ -34,6 +34,7 @@ impl Control {
     /// At the start it also looks unasked, if there is any other rank's folder.
     pub fn found_beside(&mut self, mail: &mut Mail, stores: Vec<OtherStore>) {
         self.beside = stores;
+        self.inherit_vacated();
         if self.attempt.is_none() {
             self.neighbours = Neighbours::Folders;
         }

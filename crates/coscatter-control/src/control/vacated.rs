@@ -5,6 +5,7 @@
 
 use super::{Control, Output, Saver, decode_state};
 use crate::membership::members::Annexation;
+use crate::recovery::Attempt;
 use coscatter_base::{AnnexedStore, DiskRequest, OtherStore};
 use coscatter_channel::Mail;
 
@@ -23,6 +24,23 @@ pub(super) enum Emptying {
 }
 
 impl Control {
+    /// A rank that has come back on another store has no record of what it annexed, so it goes by the stores beside it.
+    pub(super) fn inherit_vacated(&mut self) {
+        let is_replaced =
+            |it: &Attempt| it.annexed.is_empty() && it.custody.replaced.contains(&self.settings.rank);
+        let was_annexed =
+            |saved: &[u8]| decode_state(saved).is_ok_and(|it| it.1.annexation == Annexation::Vacated);
+        if self.emptying == Emptying::Done
+            && self.attempt.as_ref().is_some_and(is_replaced)
+            && self
+                .beside
+                .iter()
+                .any(|it| !it.blocks.is_empty() && it.saved.as_deref().is_some_and(was_annexed))
+        {
+            self.emptying = Emptying::Inherited;
+        }
+    }
+
     /// All ranks have caught up, and no block is lost.
     pub(super) fn empty_vacated(&mut self, mail: &mut Mail) {
         match self.emptying {

@@ -13,6 +13,7 @@ mod moves;
 mod newcomers;
 mod resizes;
 mod seats;
+mod vacated;
 mod vetoes;
 
 use super::*;
