@@ -176,3 +176,26 @@ fn rounds_fail_and_name_the_holder_while_a_last_copy_cannot_be_read_and_commit_o
         trial.use_all_blocks(&RANKS, true)
     })
 }
+
+/// The judge accepts no *lost*, since the replaced store has the blocks.
+#[test]
+fn no_read_or_restore_calls_a_block_lost_as_its_holders_stop_for_a_replaced_store() -> Result<()> {
+    in_many_jobs(|trial, _| {
+        trial.spoil_files(Rank(0), Rank(0), Flaw::Rot);
+        trial.job.kill(1);
+        trial.job.declares_every_loss = false;
+        let (disk, end) = (crate::disk::Disk::empty(&mut trial.job.agenda.rng), trial.now() + ms(20_000));
+        trial.job.start(Rank(1), 1, disk);
+        while [0, 3].iter().all(|&pid| trial.job.processes[pid].exit.is_none()) {
+            let Job { processes, agenda, judge, .. } = &mut trial.job;
+            let caller = &mut processes[2].caller;
+            let record = agenda.rng.pick(&Vec::from_iter(caller.commit_state.readable().copied()));
+            caller.read(&mut agenda.rng, judge, record, false);
+            caller.restore(&mut agenda.rng, judge, false);
+            trial.job.submit(2);
+            trial.pass_time(us(200))?;
+            ensure!(trial.now() < end, "no holder has stopped");
+        }
+        trial.until("the answers", |job| !job.processes[2].caller.has_errands()).map(drop)
+    })
+}
