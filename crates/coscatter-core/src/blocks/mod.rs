@@ -75,6 +75,8 @@ pub(crate) struct Results {
     rereading: Box<Rereading>,
     /// This rank has caught up only once its files have been read since then.
     sound_since: Time,
+    /// It has caught up in this epoch, whatever has become of its files since.
+    was_whole: bool,
     loads: Loads,
     paging: Box<Paging>,
     recycler: Recycler,
@@ -104,6 +106,7 @@ impl Results {
             durability_check: DurabilityCheck::default(),
             rereading: Box::default(),
             sound_since: Time::ZERO,
+            was_whole: false,
             loads,
             paging: Box::default(),
             recycler,
@@ -119,6 +122,7 @@ impl Results {
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, commit_state: Arc<CommitState>) {
         self.block_store.prune(&commit_state, true);
+        self.was_whole = false;
         // A recovery must leave two sound copies. For this process's first, its store was read as it opened.
         if self.holders.is_some() {
             self.sound_since = self.reread_for_epoch(mail.now);
@@ -227,6 +231,11 @@ impl Results {
         self.lacks_nothing() && !self.is_checking_files()
     }
 
+    /// Whether a round that stores nothing may pass a repair, which a disk is refusing. None passes a recovery.
+    pub fn may_pass_repair(&self) -> bool {
+        self.was_whole && (self.shortage.is_refused() || self.has_refusal())
+    }
+
     /// Whether the disk has yet to read the files again for this epoch.
     pub fn is_checking_files(&self) -> bool {
         !self.has_reread_since(self.sound_since)
@@ -288,6 +297,7 @@ impl Results {
         };
         let (is_done, has_lost_any) = (self.has_caught_up(), self.has_lost_any());
         if is_done {
+            self.was_whole = true;
             let lost = self.repair.lost().iter().chain(self.checkpoints.lost());
             self.durability_check.report(mail, holders, lost.copied());
         }

@@ -78,7 +78,15 @@ impl Node {
 
     /// A rank that can't catch up for its disk fails the round, as for any full disk, once somebody has called it.
     pub(super) fn refuse_for_disk(&mut self) {
-        let is_called = || self.control.news(&self.mail, Heartbeat::default()).called;
+        let is_called = || match self.results.may_pass_repair() {
+            // Only this rank's own call shows whether the round needs its disk.
+            true => self
+                .calls
+                .as_ref()
+                .and_then(|it| it.open.front()?.call.as_ref())
+                .is_some_and(|it| it.stores()),
+            false => self.control.news(&self.mail, Heartbeat::default()).called,
+        };
         if self.results.has_refusal()
             && self.current.as_ref().is_some_and(Current::is_uncalled)
             && is_called()

@@ -135,3 +135,18 @@ fn a_damaged_copy_from_an_earlier_placement_goes_only_if_its_block_is_on_some_di
         assert_eq!(files(1, "orphaned-").len(), if is_last { 2 } else { 0 });
     }
 }
+
+#[test]
+fn gathers_and_the_close_commit_while_a_running_ranks_disk_refuses_a_repair() {
+    let job = Job::start(&[1, 1], &[]);
+    job.commit(1);
+    // The limit leaves room for the saved state, and not for a block.
+    job.limit(&[1], Resource::Fsize, Some(128 << 10));
+    damage(&job, 1, "block-");
+    wait_until(|| job.log(1).contains("cannot store them"));
+    for step in 2..4 {
+        assert!(matches!(job.fail(&job.all(), step), Fault::Disk { rank: Rank(1), .. }));
+        assert_eq!(job.ask(&job.all(), Order::Gather(step)), Got::Done);
+    }
+    job.close();
+}
