@@ -59,6 +59,7 @@ Layouts' digests, the encoding of pieces and the choice of partners never change
   under a join that was then refused. It now writes the bytes that it read.
 - That writing both slots again is harmless. It begins with the newest, which was safe while the bytes stayed the same. Across formats a torn write could
   spoil the only slot with the last save, so the spare now goes first. Kills tear no write, and the copied fixtures had a mode that gave them a new file: it was found by reading.
+  Since then, [every upgrade makes a new file](bug-unfenced-writers.md#processes-of-earlier-releases).
 - That format 4's `heard` is as new as its log. In the fixture it lags, so ancestors are taken from both.
 
 ## Format 6

@@ -7,7 +7,7 @@ use crate::disk::Image;
 fn is_emptied(is_beside: bool) -> bool {
     let mut trial = job(&[0, 1, 2, 3, 4], 0);
     let mut disks = Vec::from_iter(trial.power_off().into_iter().map(Disk::of));
-    let (left, beside) = (std::mem::replace(&mut disks[1].image, Image::default()), disks[4].beside.clone());
+    let (left, beside) = (std::mem::take(&mut disks[1].image), disks[4].beside.clone());
     beside.borrow_mut().insert(Rank(1), left);
     (0..).zip(disks).for_each(|(rank, disk)| trial.job.start(Rank(rank), rank as usize, disk));
     let annexer = trial.job.newest(Rank(4));

@@ -191,11 +191,12 @@ impl StateFile {
             crate::store::tests::check_room(folder.directory())?;
             // The header makes earlier releases refuse the store, whatever becomes of `state`.
             let mut blank = STATE_FORMAT.header().to_vec();
-            if !self.is_cramped {
-                blank.resize(2 * SLOT_BYTES, 0);
-            }
+            blank.resize(2 * SLOT_BYTES, 0);
+            let room = if self.is_cramped { self.image.len() } else { SLOT_BYTES };
             keep_in_place(&file);
-            file.write_all_at(&blank, 0)?;
+            [0, SLOT_BYTES]
+                .into_iter()
+                .try_for_each(|at| file.write_all_at(&blank[at..][..room], at as u64))?;
             file.sync_data().and_then(|()| folder.sync()).map(|()| file)
         };
         // The number may have been used and removed while this process hung.
