@@ -29,6 +29,8 @@ Two cases were left at first, and a third was found by reading. Now no save goes
 | The same, with a successor on a network | A client can neither bar writers nor read a file that is really gone. | The store is refused until the operator has ended the old processes and run `coscatter store restore`. | `a_store_of_format_4_on_a_network_is_refused_unchanged_until_it_is_restored` |
 
 **Wrong guesses.** This page said that no fix was possible for format 4. Marking the store as doubtful during the removal was weighed too, but then a plain kill during an upgrade could need an operator.
+The first draft claimed the room of only one slot, and 5 of 27 upgrades on a full disk then stopped, since another rank took the rest. Now 100 of 100 resume.
+The tests of this table were not run without the fixes. Expected failures had shown its first and third cases.
 
 **Cost.** Every upgrade makes a new state file. Stores from before 0.1 need one command on a network file system.
 NFS 3 was imitated by opening the file for each write, for lack of a server.

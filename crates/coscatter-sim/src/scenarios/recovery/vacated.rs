@@ -1,7 +1,6 @@
 //! Annexed stores whose annexer dies before all ranks have caught up, and comes back on another store.
 
 use super::*;
-use crate::disk::Image;
 
 /// Whether the annexed store is emptied, if the annexer's new store `is_beside` it, or else on another machine.
 fn is_emptied(is_beside: bool) -> bool {
