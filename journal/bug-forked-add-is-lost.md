@@ -8,6 +8,6 @@
 
 **Fix.** Every call of an accumulation refuses a forked child.
 
-**Cost.** One `getpid` for each `add`. Not measured.
+**Cost.** One load for each `add`. The first fix called `getpid`, and a tester found that an `add` of one write then took 250 ns in place of 55.
 
 **Test.** `a_forked_child_cannot_add_to_an_accumulation` in `bindings/tests/programs/outcomes.py`, which fails without the fix.

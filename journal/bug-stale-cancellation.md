@@ -10,6 +10,8 @@ And a doubt that is made from an answer which has come, as after Ctrl-C, did not
 
 **Fix.** The node is told in both cases that the number stands for no cancelled call.
 
+At first an interrupted `open` told it so too, and a tester then got a commit for a cancelled call. Only collective calls do now: `an_interrupted_open_leaves_its_number_to_the_cancelled_call`.
+
 **Cost.** None.
 
 **Tests.** `a_cancelled_call_of_two_rounds_leaves_the_number_that_it_never_named_to_the_next` and `an_interrupted_call_takes_over_the_number_of_a_cancelled_one` in `bindings/tests/programs/outcomes.py`. Both fail without the fix.

@@ -1,6 +1,7 @@
 """Each rank in turn is the only one with values."""
 
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -56,6 +57,10 @@ def others(world, giver):
     field = np.array([1, 2], "i4") if gives else []
     world.shared([9, 9] * gives).combine("sum", field)
     assert list(field) == [3, 3] * gives
+    nodes, pairs = world.shared([9, 9] * gives), located([2.0, 1.0], [5, 6]) if gives else []
+    nodes.combine("xor", field, np.zeros(2 * gives, "i4"))
+    nodes.combine("minloc", pairs)
+    assert not gives or (list(field), pairs.tolist()) == ([0, 0], [(1, 6)] * 2)
 
 
 def failures(world):
@@ -74,6 +79,16 @@ def failures(world):
         assert failure.value.fault == fault, failure.value
 
 
+def blame(world):
+    """Rank 0 takes the wrong type of rank 1, and rank 2 has it from rank 0."""
+    layout, values = Layout.blocks(1, world.size), [[], np.ones(1, "f4"), [], [1.0], [1.0], [1.0]][world.rank]
+    if world.rank > 2:
+        time.sleep(0.3)  # In any order the same rank is named.
+    with pytest.raises(RoundFailed) as failure:
+        world.scatter(layout, "sum", [0] * len(values), values)
+    assert failure.value.ranks == (1,), failure.value
+
+
 with coscatter.join(budget="16MiB") as world:
     for giver, calls in itertools.product(range(world.size), [scatters, gathers, others]):
         calls(world, giver)
@@ -82,4 +97,6 @@ with coscatter.join(budget="16MiB") as world:
         assert is_same(result.local, np.zeros(1, dtype))
     if world.size > 1:
         failures(world)
+    if world.size == 6:
+        blame(world)
 print("passed")

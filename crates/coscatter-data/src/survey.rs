@@ -93,6 +93,7 @@ impl Intent {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Camp {
     intent: Intent,
+    /// Ranks that have only taken the intent from others do not count, and are the lowest only if there are no others.
     lowest: Rank,
     count: u32,
 }
@@ -152,12 +153,19 @@ impl Report {
         Report { camps, fault: Some(fault), ..Report::default() }
     }
 
+    /// The same report, of a rank that has taken its call's type from others.
+    #[must_use]
+    pub fn without_say(mut self) -> Report {
+        self.camps.iter_mut().for_each(|camp| camp.count = 0);
+        self
+    }
+
     /// Adds the report of other ranks.
     pub fn merge(&mut self, other: Report) {
         for camp in other.camps {
             if let Some(ours) = self.camps.iter_mut().find(|ours| ours.intent == camp.intent) {
-                (ours.lowest, ours.count) =
-                    (ours.lowest.min(camp.lowest), ours.count.saturating_add(camp.count));
+                (_, ours.lowest) = (ours.count == 0, ours.lowest).min((camp.count == 0, camp.lowest));
+                ours.count = ours.count.saturating_add(camp.count);
             } else {
                 self.camps.push(camp);
             }

@@ -103,12 +103,13 @@ impl<T> Drop for SetOnce<T> {
 
 /// A moment in the life of a process.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Mark {
+pub struct Mark {
     process: u32,
     forks_ended: Option<u64>,
 }
 
 impl Mark {
+    /// The present one.
     pub fn now() -> Mark {
         Mark {
             process: std::process::id(),
@@ -118,6 +119,11 @@ impl Mark {
 
     /// A fork that was under way at the mark counts. It is true in the parent and in the child.
     pub fn has_forked_since(self) -> bool {
-        Some(FORKS_BEGUN.load(SeqCst)) != self.forks_ended || std::process::id() != self.process
+        self.has_counted_fork_since() || std::process::id() != self.process
+    }
+
+    /// The same without a system call, and so only for the C library's forks.
+    pub fn has_counted_fork_since(self) -> bool {
+        Some(FORKS_BEGUN.load(SeqCst)) != self.forks_ended
     }
 }

@@ -267,17 +267,19 @@ impl<'a> Fields<'a> {
         }
         let (mut columns, mut widths, mut pairs) = (vec![Vec::new(); arrays], Vec::new(), 0);
         let mut padding = Vec::new();
+        // Without items, their types are left to other ranks.
+        let has_items = all.iter().any(|it| it.axes.iter().flatten().all(|axis| axis.0 > 0));
         for (nth, field) in all.iter().enumerate() {
             let complain = |why: String| format!("field {} (from 0) {why}", nth / arrays);
             let axes = field.axes.as_ref().ok_or_else(|| complain("does not lie within its slice".into()))?;
             let (strides, (components, step)) = shape.check(nth % arrays, axes).map_err(complain)?;
             let parts = field.parts.count();
             let (columns, values) = (&mut columns[nth % arrays], components.saturating_mul(parts));
-            if field.ty != ty {
+            if has_items && field.ty != ty {
                 return Err(complain(format!("holds {:?}, but the first holds {ty:?}", field.ty)));
             } else if values > Fields::MOST_WIDTH - columns.len() {
                 return Err(format!("its fields have over {} values a cell", Fields::MOST_WIDTH));
-            } else if op.is_some_and(|op| !values.is_multiple_of(op.operand_entries())) {
+            } else if has_items && op.is_some_and(|op| !values.is_multiple_of(op.operand_entries())) {
                 return Err(BadInput::Unpaired { components: values as u32 }.to_string());
             }
             if nth.is_multiple_of(arrays) {
@@ -286,7 +288,7 @@ impl<'a> Fields<'a> {
                 for value in (columns.len()..).take(values).filter(|_| kind.count() > 1) {
                     pairs = mix(u64::from(pairs) << 32 | (value as u64) << 8 | kind as u64) as u32 | 1;
                 }
-            } else if (Some(&values), field.parts) != (widths.last(), all[nth - 1].parts) {
+            } else if has_items && (Some(&values), field.parts) != (widths.last(), all[nth - 1].parts) {
                 return Err("the arrays of a field differ in their components".into());
             }
             if shape.arrays[nth % arrays].1 && axes.iter().all(|axis| axis.0 > 0) {
@@ -297,7 +299,7 @@ impl<'a> Fields<'a> {
                 Column { first: item.wrapping_add(value % parts * ty.bytes()), strides }
             }));
         }
-        if op.is_some_and(Op::is_bitwise) && ty.is_float() {
+        if has_items && op.is_some_and(Op::is_bitwise) && ty.is_float() {
             return Err(BadInput::BitwiseOnFloats.to_string());
         }
         check_memory(all, arrays)?;
@@ -312,7 +314,9 @@ impl<'a> Fields<'a> {
 
     /// An empty box lies nowhere, so its ghosts stand for no cells. Complains if a combine would drop a term that one holds.
     pub fn check_padding(&self) -> Result<(), String> {
-        let HaloSpec { op: Some(op), ty, .. } = self.spec else { return Ok(()) };
+        let (HaloSpec { op: Some(op), ty, .. }, false) = (self.spec, self.padding.is_empty()) else {
+            return Ok(());
+        };
         let neutral = fills(op, ty, identity(op, ty));
         let sign = u64::from(op == Op::Sum && ty.is_float()) << (8 * ty.bytes() - 1);
         for (array, values) in self.padding.iter().cloned() {

@@ -278,8 +278,9 @@ impl Halo {
 
     fn check<'a>(&'a self, op: Option<Op>, fields: &'a mut [FieldMut]) -> Result<Fields<'a>, String> {
         let mut items = fields.iter().filter_map(Item::of_field);
-        op.map_or(Ok(()), |op| items.try_for_each(|item| item.check(op)))?;
-        self.shared.halo.check(op, fields)
+        let suits = op.map_or(Ok(()), |op| items.try_for_each(|item| item.check(op)));
+        let checked = self.shared.halo.check(op, fields);
+        if checked.as_ref().is_ok_and(Fields::is_empty) { checked } else { suits.and(checked) }
     }
 
     fn prepare<'a>(

@@ -182,3 +182,24 @@ fn an_interruption_within_a_brief_wait_leaves_the_call_to_be_made_again() {
         assert_in_step(world);
     });
 }
+
+#[test]
+fn an_interrupted_open_leaves_its_number_to_the_cancelled_call() {
+    let is_in_doubt = Barrier::new(2);
+    job(&[1, 1], |world| {
+        let (layout, at_once) = (Layout::blocks(2, 2), Options::new().deadline(Duration::ZERO));
+        if world.rank() == 0 {
+            let first = world.begin(&layout, Sum, [0_u32], [1], Options::new()).unwrap();
+            world.scatter_with(&layout, Sum, &[0_u32], &[1], at_once).unwrap_err();
+            is_in_doubt.wait();
+            first.wait().unwrap_err();
+        } else {
+            is_in_doubt.wait();
+            world.refuse("it has no input");
+        }
+        assert_eq!(world.scatter(&layout, Sum, &[0_u32], &[1]).unwrap().round(), Round(2));
+        drop(coscatter::while_wanted(|| false, || world.open::<i32>(Round(2), &layout)));
+        let is_cancelled = matches!(world.outcome(Round(2), None), Err(Error::Cancelled { .. }));
+        assert_eq!(world.allreduce(Sum, &[u32::from(is_cancelled)]).unwrap(), [1]);
+    });
+}

@@ -25,6 +25,8 @@ pub(super) enum Knowledge {
 #[derive(Default)]
 pub(super) struct Inquiry {
     pub knowledge: Knowledge,
+    /// This rank has taken the very call of another.
+    pub has_followed: bool,
     /// The children that wait for an answer.
     pub askers: BTreeSet<Rank>,
 }
@@ -58,7 +60,11 @@ impl Current {
     /// Makes a deferred call, unless it has been given up.
     pub(super) fn resolve(&mut self, parts: &mut Parts, others: Option<Intent>) {
         match std::mem::replace(&mut self.stage, Stage::Waiting) {
-            Stage::Deferred(make) => self.begin(parts, make(others), None),
+            Stage::Deferred(make) => {
+                let call = make(others);
+                self.inquiry.has_followed = others.is_some() && call.intent() == others;
+                self.begin(parts, call, None)
+            }
             stage => self.stage = stage,
         }
     }

@@ -14,6 +14,7 @@ use crate::os::spare;
 use crate::progress::requests::Accumulating;
 use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
 use coscatter_data::combine::Element;
+use coscatter_os::fork::Mark;
 use std::fmt;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Accumulation<T: Element> {
     chunk: Chunk<'static, i64, T>,
     rank: Rank,
     timeout: Duration,
+    /// When this was last seen to be the rank's own process. Asking the kernel takes longer than a small `add`.
+    unforked_at: Mark,
     /// Once its round has been waited for, the error of any further call.
     state: Result<Accumulating>,
 }
@@ -61,6 +64,7 @@ impl World {
             chunk: Chunk::new(self, (layout, op, options))?,
             rank: self.rank,
             timeout: self.timeout,
+            unforked_at: Mark::now(),
             state,
         })
     }
@@ -131,7 +135,11 @@ impl<T: Element> Accumulation<T> {
     #[inline]
     fn enter(&mut self) -> Result<()> {
         // A forked child would add to its own copy of the buffer.
-        self.chunk.requests.check_not_forked()?;
+        if self.unforked_at.has_counted_fork_since() {
+            let now = Mark::now();
+            self.chunk.requests.check_not_forked()?;
+            self.unforked_at = now;
+        }
         self.chunk.began = None;
         self.state.as_ref().map(drop).map_err(Error::clone)
     }

@@ -60,7 +60,9 @@ impl RequestQueue {
             let is_over = self.is_ready(ticket, left.min(SLICE)) || left <= SLICE;
             // Also if the answer has come, or the interruption would take its place unnoticed.
             if !with_signals(&mut *go_on) {
-                return self.take(ticket, Some(Duration::ZERO)).map(|answer| self.withhold(answer));
+                let is_call = self.enter()?.slots.get(&ticket).is_some_and(|slot| slot.is_call);
+                let answer = self.take(ticket, Some(Duration::ZERO))?;
+                return Ok(if is_call { self.withhold(answer) } else { self.hide(answer) });
             } else if is_over {
                 return self.take(ticket, Some(Duration::ZERO));
             }
@@ -77,6 +79,16 @@ impl RequestQueue {
     /// It is left in doubt. Its next call, or `outcome`, gives a failure, which may be a restart. A commit changes none of its
     /// arrays, and is kept for `outcome` or `resume`.
     pub fn withhold(&self, answer: Answer) -> Answer {
+        let had_outcome = !matches!(answer, Answer::InDoubt(..));
+        let hidden = self.hide(answer);
+        if let (Answer::InDoubt(round, _), true) = (&hidden, had_outcome) {
+            self.tell(Request::Unname(*round));
+        }
+        hidden
+    }
+
+    /// The same for a request that is no collective call, and so takes over no number.
+    fn hide(&self, answer: Answer) -> Answer {
         let round = match answer {
             Answer::Failed(round, _) | Answer::Cancelled(round, _) | Answer::Gathered(round, _) => round,
             Answer::Committed { record, block, .. } => {
@@ -87,7 +99,6 @@ impl RequestQueue {
             }
             _ => return answer,
         };
-        self.tell(Request::Unname(round));
         Answer::InDoubt(round, Vec::new())
     }
 }

@@ -80,6 +80,8 @@ enum Wake {
 #[derive(Default)]
 struct Slot {
     answer: Option<Answer>,
+    /// It is that of a collective call.
+    is_call: bool,
     /// It was made by `begin`, and counts as an open round.
     open: bool,
     /// Nobody will take the answer.

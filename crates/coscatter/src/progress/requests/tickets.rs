@@ -45,7 +45,7 @@ impl RequestQueue {
         let Some(cancelled) = state.cancellation(place) else {
             return self.submit(state, None, Wake::WhenWaiting, |ticket| Request::Begin(ticket, call));
         };
-        Ok(state.new_ticket(Slot { answer: Some(cancelled), ..Slot::default() }))
+        Ok(state.new_ticket(Slot { answer: Some(cancelled), is_call: true, ..Slot::default() }))
     }
 
     /// Makes a request, and waits for its answer.
@@ -91,7 +91,9 @@ impl RequestQueue {
         }
         let ticket = state.new_ticket(Slot { open: most_open.is_some(), ..Slot::default() });
         let request = request(ticket);
-        state.last_call_in_doubt.take_if(|_| matches!(request, Request::Begin(..)));
+        let is_call = matches!(request, Request::Begin(..));
+        state.slots.entry(ticket).and_modify(|slot| slot.is_call = is_call);
+        state.last_call_in_doubt.take_if(|_| is_call);
         self.push(state, Message::Event(Event::Request(request)), wake).map(|()| ticket)
     }
 
