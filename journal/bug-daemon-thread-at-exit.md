@@ -10,7 +10,7 @@ PyO3 parks the thread where it takes the GIL itself, but not where Python code d
 **Fix.** The unwinder asks each frame's personality routine before it runs any destructor. The linker wraps Rust's, in the Python module alone, and the wrapper parks a thread whose unwinding is forced
 (`bindings/python/src/thread_exit.rs`). A loop of `stats` aborted 9 of 10 runs before, and none of 20 after, in release builds with lld and with GNU ld.
 
-**Cost.** It rests on the name `rust_eh_personality`. A compiler that changes it brings the abort back, and fails the test. The routine of 32-bit ARM has other arguments, so the module refuses to build there: it had never been built or tested on one, and neither has that refusal. Other 32-bit targets have the same routine and get the wrapper, but none was built or run.
+**Cost.** It rests on the name `rust_eh_personality`. A compiler that changes it brings the abort back, and fails the test. 32-bit ARM is left out, since its routine has other arguments. A refusal to build there was undone: it would stop programs that have no such thread. No test shows the abort there, for want of such a machine. Other 32-bit targets have the same routine and get the wrapper, but none was built or run.
 
 These were weighed, and not tried:
 

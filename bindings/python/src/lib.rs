@@ -24,6 +24,7 @@ mod read_only;
 mod results;
 mod round;
 mod single_value;
+#[cfg(not(target_arch = "arm"))]
 mod thread_exit;
 mod waiting;
 mod world;

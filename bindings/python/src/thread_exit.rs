@@ -6,9 +6,6 @@
 use std::ffi::{c_int, c_void};
 use std::time::Duration;
 
-#[cfg(target_arch = "arm")]
-compile_error!("the Python module does not support 32-bit ARM, whose unwinder has another interface");
-
 /// `_UA_FORCE_UNWIND` of the Itanium ABI, which all targets but 32-bit ARM follow.
 const FORCE_UNWIND: c_int = 8;
 
