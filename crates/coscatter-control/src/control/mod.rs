@@ -41,6 +41,8 @@ use vacated::Emptying;
 
 /// The least time between attempts to found, and between attempts to save on a failing disk.
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
+/// Each attempt sends all claims to every child. On a slow link, the last one of a large job would wait behind the others.
+const LARGE_ATTEMPT_GAP: Duration = Duration::from_millis(400);
 
 /// What the rest of the rank must do or know.
 pub enum Output {
@@ -506,7 +508,8 @@ impl Control {
             _ = self.membership_check(mail, ballot, claims);
         }
         if self.wants_attempt() && mail.now >= self.attempt_at {
-            self.attempt_at = mail.now + ATTEMPT_GAP;
+            self.attempt_at =
+                mail.now + if self.directory.is_small() { ATTEMPT_GAP } else { LARGE_ATTEMPT_GAP };
             let ballot = (self.member_info().incarnation, self.ballot.1.saturating_add(1));
             let claims = self.directory.claims(mail.now);
             if self.may_answer(mail.now, &claims) {

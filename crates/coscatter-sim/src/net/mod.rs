@@ -60,6 +60,7 @@ pub struct Machine {
     pub received_bytes: u64,
     /// Those of the posts for it, which take no time on its link.
     pub post_bytes: usize,
+    pub posts: usize,
     /// When its link has sent, and has received, all that it was given.
     free_at: [Time; 2],
     /// The living processes, oldest first. The oldest holds the seed address from `seed_at` on.
@@ -218,7 +219,10 @@ impl Net {
 
     pub fn post(&mut self, agenda: &mut Agenda, pid: Pid, to: SocketAddr, message: Bytes) {
         self.posted_bytes += message.len();
-        self.machines.get_mut(machine_of(to)).into_iter().for_each(|it| it.post_bytes += message.len());
+        if let Some(machine) = self.machines.get_mut(machine_of(to)) {
+            machine.post_bytes += message.len();
+            machine.posts += 1;
+        }
         let delay = 4 * self.delay(agenda, self.ends[pid].machine, machine_of(to));
         let late = if self.fickle && agenda.rng.one_in(8) { agenda.rng.any_scale(ms(4000)) } else { ms(0) };
         if !(self.fickle && agenda.rng.one_in(8)) {

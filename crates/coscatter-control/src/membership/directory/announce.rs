@@ -48,6 +48,12 @@ impl Directory {
         }
     }
 
+    /// Answers a refusal. All ranks of a large job may name one rival, and a hello for each would fill rank 0's link.
+    pub(super) fn owe_hello(&mut self, is_news: bool) {
+        let gap = if is_news || self.is_small() { FIRST_GAP } else { KNOWN_GAP };
+        self.owed_hello_at = Some(self.owed_hello_at.unwrap_or(Time::MAX).min(self.announced_at + gap));
+    }
+
     /// Greets another process of this rank, which answers if it is alive.
     pub(super) fn challenge(&mut self, now: Time, rival: &Claim) {
         if now >= self.challenge_at {
@@ -108,13 +114,18 @@ impl Directory {
     }
 
     /// Passes on to rank 0 the claims of those who have just announced themselves, and now and then all others that it may lack.
+    ///
+    /// In a large job, hellos that have changed no claim wait for the latter.
     pub(super) fn forward(&mut self, now: Time, founder: &MemberInfo) {
-        let announced = std::mem::take(&mut self.announced);
         let is_recent = |&(name, until): &_| name == founder.incarnation && now < until && !self.is_small();
         self.forward_at = self.forwarded.filter(is_recent).map(|(_, until)| until);
         if self.forward_at.is_none() {
             self.forwarded = Some((founder.incarnation, now + FORWARD_GAP));
+        } else if !self.has_news {
+            return;
         }
+        self.has_news = false;
+        let announced = std::mem::take(&mut self.announced);
         let is_news = |member_info: &MemberInfo| {
             let may_lack = !self.is_enrolled(founder) || !self.is_enrolled(member_info);
             (may_lack && self.forward_at.is_none()) || announced.contains(&member_info.rank)
@@ -135,7 +146,7 @@ impl Directory {
         few
     }
 
-    fn is_small(&self) -> bool {
+    pub fn is_small(&self) -> bool {
         self.member_info().job_config.size as usize <= FEW_MEMBER_INFOS
     }
 
@@ -169,8 +180,10 @@ impl Directory {
         // Rank 0 has this process's claim, so it posts only in case that one is replaced. All together can fill a seed's link.
         let is_known =
             !self.is_small() && self.is_on_roster() && !self.objects() && self.member_info().rank != Rank(0);
+        // A joiner repeats what the roster has told it only once its posts have become seldom.
+        let is_frequent = if away.is_some() { self.gap < KNOWN_GAP / 2 } else { self.gap <= 2 * KNOWN_GAP };
         let others = match voice {
-            Voice::OwnMemberInfo if is_known && self.gap < KNOWN_GAP / 2 => self.next_new_claims(now),
+            Voice::OwnMemberInfo if is_known && is_frequent => self.next_new_claims(now),
             Voice::OwnMemberInfo => self.next_few_claims(now),
             Voice::AllMemberInfos => self.all_claims_if_due(now),
             Voice::Quiet => Vec::new(),
@@ -193,7 +206,7 @@ impl Directory {
                 provenance: self.vetting.provenance(),
             },
         };
-        self.owes_hello = false;
+        self.owed_hello_at = None;
         self.post_to_seeds(&hello);
         if let Some(founder) = founder {
             self.post(founder, &hello);
@@ -212,8 +225,7 @@ impl Directory {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
-        [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
+        [self.owed_hello_at, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
             .into_iter()
             .chain([self.asking.repeat_at, self.beacon_at, self.vetting.recall_at])
             .flatten()

@@ -99,8 +99,8 @@ pub(crate) struct Directory {
     amended: bool,
     /// The claims of the last roster that are refused here. Their processes and rank 0 must be told.
     disputed: Vec<Held>,
-    /// Somebody lacks this process's claim as it now stands.
-    owes_hello: bool,
+    /// Somebody lacks this process's claim as it now stands, which is to go out then.
+    owed_hello_at: Option<Time>,
     challenge_at: Time,
     hello_at: Option<Time>,
     gap: Duration,
@@ -110,6 +110,8 @@ pub(crate) struct Directory {
     /// The first of the next few member infos to announce.
     turn: Rank,
     forward_at: Option<Time>,
+    /// A claim has changed since any were last passed on to rank 0.
+    has_news: bool,
     /// The rank 0 that was last sent all that it may lack, and when it may be again.
     forwarded: Option<(Incarnation, Time)>,
     /// Who has announced itself of late. Rank 0 may know a newer member info for it than the last roster had.
@@ -168,7 +170,7 @@ impl Directory {
             changed: true,
             amended: false,
             disputed: Vec::new(),
-            owes_hello: false,
+            owed_hello_at: None,
             challenge_at: Time::ZERO,
             hello_at: Some(Time::ZERO),
             gap: FIRST_GAP,
@@ -176,6 +178,7 @@ impl Directory {
             all_claims_at: Time::ZERO,
             ask_at: Time::ZERO,
             forward_at: None,
+            has_news: false,
             forwarded: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
@@ -349,6 +352,7 @@ impl Directory {
                 Change::Replaced
             }
         };
+        self.has_news |= matches!(change, Change::Replaced | Change::Amended);
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
@@ -394,11 +398,13 @@ impl Directory {
 
     /// Somebody takes `rival` for this rank. To the job a member's new name is a restart, so it takes none needlessly.
     fn contest(&mut self, now: Time, rival: &Claim, sent: Time, may_rename: bool) {
+        let version = self.own.version();
         match self.meet(now, rival, sent) {
             Verdict::Prevails => {
                 let name =
                     Some(rival.name()).filter(|&name| may_rename && name > self.member_info().incarnation);
-                (self.name_to_pass, self.owes_hello) = (self.name_to_pass.max(name), true);
+                self.name_to_pass = self.name_to_pass.max(name);
+                self.owe_hello(self.own.version() != version);
             }
             Verdict::Undecided => self.challenge(now, rival),
             Verdict::Yields => {}
@@ -598,7 +604,7 @@ impl Directory {
         }
         self.repeat_questions(now);
         self.beacon(now);
-        if self.owes_hello && now >= self.announced_at + FIRST_GAP {
+        if self.owed_hello_at.is_some_and(|at| at <= now) {
             self.announce(now, Voice::Quiet, founder(self).as_ref(), away());
         }
         if voice == Voice::Quiet {

@@ -46,6 +46,6 @@ impl Directory {
     /// All members have answered. Each hears from the seeds who its rival is.
     pub fn outlast(&mut self, now: Time, history: EpochId) {
         self.stranger = Some(Stranger { history, until: now + PATIENCE, has_lost: true });
-        self.owes_hello = true;
+        self.owe_hello(true);
     }
 }

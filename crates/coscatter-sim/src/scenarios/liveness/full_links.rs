@@ -73,3 +73,31 @@ fn the_posts_of_a_restart_of_many_ranks_leave_most_of_a_slow_link_to_rank_0_free
     });
     assert!(first < 250_000 / 3 && later < 250_000 / 5, "{first} bytes a second, and then {later}");
 }
+
+/// Ranks that stop for lost stores start twice, so one start has half of the promised 5 s.
+#[test]
+fn a_restart_of_22_of_40_hosts_takes_under_1_5_s_of_rank_0s_link_of_2_mbit() {
+    // What reaches a rank for each post, beside the message: two parts of a handshake, and the headers of TCP.
+    const CONNECTION_BYTES: usize = 700;
+    for seed in 1..=4 {
+        let mut scenario = idle((0..40).collect(), Policy::Adaptive, 64 << 20);
+        scenario.hardware = Hardware { link_bytes_per_s: 250_000, latency: ms(5), ..scenario.hardware };
+        let mut trial = Trial::start(Scenario { seed, seeds: vec![0, 1, 2], ..scenario }).unwrap();
+        let victims = Vec::from_iter((0..40).filter(|it| it % 2 == 0 || *it > 36));
+        victims.iter().for_each(|&pid| trial.job.kill(pid));
+        trial.pass(ms(1500));
+        let (start, before) = (trial.now(), trial.job.net.machines[0].clone());
+        for &pid in &victims {
+            restart(&mut trial.job, pid, Fate::Intact, false);
+            trial.pass(ms(25));
+        }
+        trial.until("the joins", |job| job.processes[40..].iter().all(|it| it.caller.has_joined)).unwrap();
+        let (took, after) = (trial.now() - start, &trial.job.net.machines[0]);
+        let posted = after.post_bytes - before.post_bytes + CONNECTION_BYTES * (after.posts - before.posts);
+        let sent = after.sent_bytes - before.sent_bytes;
+        assert!(
+            took < ms(2500) && posted < 375_000 && sent < 175_000,
+            "{took:?}, {posted} bytes in and {sent} out"
+        );
+    }
+}
