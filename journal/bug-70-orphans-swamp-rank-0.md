@@ -41,3 +41,9 @@ It now pings that sibling with each pulse. A dead one was noticed before, by its
 
 - *125 kills among 1,000 hosts were heard after 5.9 s.* Killing a random eighth of 1,000 hosts (twice) and of 256 (five times) was heard after 503 ms. The simulator does not charge for dials, though, and the times above point to those. Kept as `a_kill_of_every_eighth_host_of_256_is_heard_within_1_s`.
 - *Unavailable may outlast a cut by more than 5 s.* Not after any of 24 partitions of 2.6 to 13 s: `nobody_is_missed_5_s_after_a_partition_of_any_length_has_healed`. The [stalls of real TCP](bugs-found.md) behind the suspicion were measured with deep queues, and were not measured again.
+
+## Tried: a detour before a new link
+
+In a job of over 16 hosts, the first probe after the loss of a relay also tried the next rail, and only the second went straight. That mended the expected failure above, and the simulator's other tests of absences and deep trees passed.
+But it could not be shown to help real ranks. One job of 384 ranks without it heard of 46 deaths after 1.1 to 3.6 s, at a load of 170. One with it, at a load of 320, recorded no failure within 6 s, and may not have begun by then.
+So it was left out. It needs a quiet machine, since the detour has two more hops.
