@@ -466,6 +466,17 @@ fn known_issue_a_start_on_a_network_waits_while_others_take_all_the_room_that_it
     assert!(saves(&mut start(folder.path()), "new"), "it waits for room");
 }
 
+/// Only a save names its writer, so nothing shows that the first start has ended.
+#[test]
+#[should_panic(expected = "it waits for room")]
+fn known_issue_a_second_start_on_a_new_store_on_a_network_needs_room_for_a_second_state_file() {
+    let folder = network();
+    let open = || Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+    open().prepare().unwrap();
+    fs::write(folder.path().join(FULL), "").unwrap();
+    assert!(saves(&mut open(), "second"), "it waits for room");
+}
+
 #[test]
 fn a_successor_stops_if_the_writer_on_another_machine_has_sealed_a_block_meanwhile_even_in_a_known_file() {
     for first in [vec![], vec![Remove(id(1))]] {
