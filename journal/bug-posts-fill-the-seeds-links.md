@@ -38,4 +38,27 @@ Two whole runs of that seed still took 7.0 and 8.9 s, of which the second start 
 
 **Cost.** In such a job, rank 0 can hear hearsay 0.25 s later. A joiner's lost post is repeated after up to 2.5 s, and its list of missing ranks can be that old.
 
-**Still open.** A capture showed rank 0's link still nearly full, and over half of that was posts with their connections. Every member also tells every joiner of its predecessor, which the expected failure above counts.
+**What that left.** A capture showed rank 0's link still nearly full, and over half of that was posts with their connections. Every member also tells every joiner of its predecessor, which the expected failure above counts.
+
+## Both ways of rank 0's link
+
+**Cause.** A log of every real post and order showed that two floods keep each other going. Rank 0 began 25 membership checks in 7 s, each with 4 kB for every child, and the last waited behind the others.
+Meanwhile each refusal of a joiner's claim made it greet all seeds again, and those passed every hello on. So the amended claims came slowly, and each began one more check. That is why neither cure above gained anything by itself.
+
+**Fix**, in jobs of over 16 ranks. The real jobs had only the last fault of seed 1000005, and both starts count.
+
+| each on top of the last | seconds until the commit |
+|---|---|
+| before | 9.9 |
+| Membership checks are 0.4 s apart. | 5.6, 6.3 |
+| A refusal that changes no claim is answered at most every 0.4 s. | 5.1, 6.2 |
+| A seed passes on hellos that change no claim only every 0.25 s. | 4.5, 5.3 |
+| A joiner does not repeat the roster's claims. As it is now, it does once its posts are seldom. | 3.8, 4.1, 4.3 |
+
+The second and third alone gave 7.6 s. The whole seed took 11.4 s before, and then passed eight runs of nine, with 4.1 to 5.4 s where 5.7 are allowed. The other took 5.9 s, at a load of about 300.
+
+**Test.** `a_restart_of_22_of_40_hosts_takes_under_1_5_s_of_rank_0s_link_of_2_mbit`. Without the fix it counts over 430 kB in and 195 kB out, where it allows 375 and 175.
+
+**Cost.** In such a job, a start or a restart that needs another membership check waits up to 0.3 s longer for each.
+
+**Still open.** The margin is thin. Every member still tells every joiner of its predecessor, so the expected failure stays.
