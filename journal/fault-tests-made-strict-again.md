@@ -22,7 +22,7 @@ A process that oversleeps still lengthens the limits, and so does a light sync t
 
 ## The judges of spinning, stuck and late jobs
 
-Only checkpoints under a budget that no user can set had needed more. All other jobs have the bounds of 0.2 again (`Scenario::has_tiny_records`), and 4,700 seeds passed with those.
+Only checkpoints under a budget that no user can set had needed more. All other jobs have the bounds of 0.2 again (`Scenario::has_tiny_records`), and 4,816 seeds passed with those.
 For the jobs that keep the allowances, both judges were given the same planted bugs:
 
 | planted | jobs | the old judges fail | the new ones |
