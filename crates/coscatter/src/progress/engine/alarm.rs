@@ -7,7 +7,7 @@ use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -82,7 +82,10 @@ impl Alarm {
 
     /// Sleeps until it rings. A stop and a continue can end that early.
     pub fn wait(&self) {
-        let _ = epoll::wait(&self.both, &mut [MaybeUninit::uninit(); 2], None);
+        let mut events = [MaybeUninit::<libc::epoll_event>::uninit(); 2];
+        // rustix leaves the call's last argument unset, which valgrind reports.
+        // SAFETY: the pointer is to room for two events.
+        unsafe { libc::epoll_wait(self.both.as_raw_fd(), events.as_mut_ptr().cast(), 2, -1) };
     }
 }
 
