@@ -12,7 +12,7 @@ It hears from a child's report, or asks its parent once all its children have as
 A first fix took the type only from `out` or the operation, and named the likely cause. A silent retry was weighed then: a rank that used `begin`, or another language, would have fallen out of step.
 To ask all neighbours in the tree was weighed now. A child may still be in the round before, and would drop the question.
 
-A tester found two gaps in this. A rank that had copied a wrong type counted for it, so a *mismatch* named innocent ranks; it now counts for none. And a halo judged the type of an empty field against the operation before it deferred.
+A tester found three gaps in this. A complex round left out the rank's pattern, and so was planned anew each time. A rank that had copied a wrong type counted for it, so a *mismatch* named innocent ranks; it now counts for none. And a halo judged the type of an empty field against the operation before it deferred.
 
 **Cost.** Such a rank begins up to two trips along the tree later, also where the others have float64. Other rounds send nothing more. Not measured.
 

@@ -15,4 +15,4 @@
 ## Nested blocks
 
 The same tester saw that a doubt of an inner block's round is resumed before the older round of the outer block. Fields of one shape could so get each other's terms.
-`resume` now prefers a round that was begun with the very arrays that it is given. `nested_blocks_that_a_doubt_has_ended_resume_into_their_own_fields` fails without that.
+`resume` now prefers a round that was begun with the very items that it is given. At first it compared Python objects, and a tester showed that `u[0]` is a new one each time. `nested_blocks_that_a_doubt_has_ended_resume_into_their_own_fields` fails without that.

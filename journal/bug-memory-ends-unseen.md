@@ -32,6 +32,7 @@ Sweeps by hand covered 17 calls, with one to four ranks and up to eight times th
 One more round would have told all ranks, but would have changed the number of every later round of existing programs.
 
 **Tests.** `test_a_layout_without_memory_raises_and_is_made_once_there_is_room` and `test_a_layout_without_memory_is_an_error_in_c`. All their cases abort without the fix.
+A tester then found that Python's `Layout.boxes` panicked: `test_a_list_of_boxes_without_memory_raises`.
 
 ## Still open
 

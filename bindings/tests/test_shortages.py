@@ -52,3 +52,17 @@ def test_a_layout_without_memory_raises_and_is_made_once_there_is_room(kind, ref
 
 def test_a_layout_without_memory_is_an_error_in_c(refusing):
     assert "passed" in run("env", refusing, build("gcc", PROGRAMS / "refused_layouts.c"))
+
+
+def test_a_list_of_boxes_without_memory_raises():
+    program = """if True:
+        import coscatter, resource
+        layout = coscatter.Layout.grid([1 << 18], [[((at, at + 1),) for at in range(1 << 18)]])
+        used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_AS, (used + (8 << 20), -1))
+        try:
+            held = [layout.boxes(0) for _ in range(100)]
+        except MemoryError:
+            print("refused")"""
+    assert "refused" in run("env", "RUST_BACKTRACE=0", sys.executable, "-c", program)

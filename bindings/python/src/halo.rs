@@ -118,12 +118,14 @@ impl Halo {
     /// The oldest round that was left and is still open: of these very `fields`, or else of any unless one is in doubt.
     fn oldest_left(&self, fields: &Bound<PyTuple>) -> PyResult<Option<Py<PendingHalo>>> {
         let (py, has_doubt) = (fields.py(), self.halo.has_doubt().map_err(raise)?);
-        let has_fields = |round: &PendingHalo| {
-            round.fields.bind(py).iter().map(|it| it.as_ptr()).eq(fields.iter().map(|it| it.as_ptr()))
-        };
         let left = Vec::from_iter(lock(&self.left).iter().map(|it| it.clone_ref(py)));
-        let due = left.into_iter().filter(|it| it.get().is_open(py) && (has_fields(it.get()) || !has_doubt));
-        Ok(due.min_by_key(|it| (!has_fields(it.get()), it.get().began)))
+        let (given, mut due) = (Fields::or_complaint(fields)?.ok(), Vec::new());
+        for round in left.into_iter().filter(|it| it.get().is_open(py)) {
+            let begun = Fields::or_complaint(round.get().fields.bind(py))?.ok();
+            let has_fields = given.as_ref().zip(begun).is_some_and(|(given, begun)| given.is_same(&begun));
+            due.extend((has_fields || !has_doubt).then(|| ((!has_fields, round.get().began), round)));
+        }
+        Ok(due.into_iter().min_by_key(|it| it.0).map(|it| it.1))
     }
 
     fn begin_exchange(
@@ -204,6 +206,11 @@ impl<'py> Fields<'py> {
         Ok(fields)
     }
 
+    fn is_same(&self, other: &Fields) -> bool {
+        self.0.len() == other.0.len()
+            && self.0.iter().zip(&other.0).all(|(ours, theirs)| ours.is_same(theirs))
+    }
+
     /// For the fields that are to take an outcome, which a round that was refused does not look at.
     fn or_complaint(given: &Bound<'py, PyTuple>) -> PyResult<Result<Self, String>> {
         let py = given.py();
@@ -269,7 +276,7 @@ impl Halo {
     }
 
     /// Waits again for this halo's oldest round that was left in doubt, and changes the fields if it committed.
-    /// With none, it waits for the oldest whose `with` block an exception has ended. Such a round of these very arrays goes first.
+    /// With none, it waits for the oldest whose `with` block an exception has ended. Such a round of these arrays, or of equal views, goes first.
     ///
     /// Call it before any other collective call. If it raises RoundFailed, the next call is the retry.
     #[pyo3(signature = (*fields, deadline = None))]

@@ -4,7 +4,7 @@ use crate::convert;
 use crate::errors::{raise, shown, usage};
 use crate::grid;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyBytes, PyTuple};
 use std::cell::OnceCell;
 
 fn no_memory(lack: coscatter::NoMemory) -> PyErr {
@@ -136,8 +136,15 @@ impl Layout {
     }
 
     /// All boxes of a rank, in the order in which its block holds them. One that named none has an empty one.
-    fn boxes<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Vec<Bound<'py, PyTuple>>> {
-        self.0.boxes_of(rank).map(|its| grid::slices(py, its, 0)).collect()
+    fn boxes<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Bound<'py, PyAny>> {
+        // Python makes the objects, since PyO3 panics where one has no memory.
+        let (boxes, axes) = (self.0.boxes_of(rank), self.0.dimensions());
+        let packed = PyBytes::new_with(py, boxes.len() * axes * size_of::<[u64; 2]>(), |bytes| {
+            let ends = boxes.flatten().flat_map(|range| [range.start, range.end]);
+            bytes.as_chunks_mut().0.iter_mut().zip(ends).for_each(|(place, end)| *place = end.to_ne_bytes());
+            Ok(())
+        })?;
+        py.import("coscatter._boxes")?.call_method1("unpacked", (packed, axes))
     }
 
     /// The number of the cell that these indices name, as `owner` takes it, or None if there is no such cell.

@@ -162,9 +162,9 @@ def nested_blocks_that_a_doubt_has_ended_resume_into_their_own_fields(world):
             pass
     is_in_doubt.touch()
     if world.rank == 0 and outer == 1:
-        nodes.resume(outer)
+        nodes.resume(outer[:])
         with contextlib.suppress(RoundFailed):
-            nodes.resume(inner)
+            nodes.resume(inner[:])
     assert outer == 2 and inner == world.allreduce("max", inner)
 
 

@@ -85,6 +85,12 @@ impl<'a> FieldMut<'a> {
         FieldMut { is_whole: Some(is_whole), ..self }
     }
 
+    /// Whether both are the same items.
+    #[doc(hidden)]
+    pub fn is_same(&self, other: &FieldMut) -> bool {
+        (self.first, self.item(), &self.axes) == (other.first, other.item(), &other.axes)
+    }
+
     /// The type of its items.
     #[doc(hidden)]
     pub fn item(&self) -> (Type, Parts) {

@@ -87,7 +87,7 @@ impl World {
         readings: (Reading, Vec<Reading>),
     ) -> Result<Pending<u32>> {
         self.expect_scatter(layout, 0);
-        self.begin_call((untyped::scatter(layout, None, readings), stay), layout.clone(), None, None)
+        self.begin_call((untyped::scatter(layout, Vec::new(), readings), stay), layout.clone(), None, None)
     }
 
     pub(crate) fn begin_call<T: Element>(

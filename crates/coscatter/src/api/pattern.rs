@@ -188,7 +188,11 @@ impl Pattern {
     #[doc(hidden)]
     pub fn begin_untyped(&self, stay: Stay, readings: (Reading, Vec<Reading>)) -> Result<Pending<u32>> {
         self.expect(0);
-        let call = untyped::scatter(self.layout(), Some(self.prepared.clone()), readings);
+        let call = untyped::scatter(
+            self.layout(),
+            vec![self.prepared.clone(), self.doubled().prepared.clone()],
+            readings,
+        );
         self.begin_call((call, stay), None, None)
     }
 

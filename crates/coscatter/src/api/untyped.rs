@@ -43,7 +43,7 @@ impl Reading {
 /// The scatter that is whichever of the `others` has the items of the other ranks, or else the `usual` one.
 pub(super) fn scatter(
     layout: &Layout,
-    pattern: Option<Arc<Pattern>>,
+    patterns: Vec<Arc<Pattern>>,
     (usual, others): (Reading, Vec<Reading>),
 ) -> Call {
     let layout = layout.clone();
@@ -53,9 +53,10 @@ pub(super) fn scatter(
                 if (theirs.ty, theirs.components) == (it.spec.ty, it.spec.components))
         };
         let Reading { spec, first_index } = others.into_iter().find(fits).unwrap_or(usual);
+        let pattern = patterns.into_iter().find(|it| it.layout().components() == spec.components);
         let first_index = pattern.as_ref().map_or(first_index, |pattern| pattern.first_index());
         let input = Box::new(NoWrites { ty: spec.ty, first_index });
-        match pattern.filter(|_| spec.components == layout.components()) {
+        match pattern {
             Some(pattern) => Call::Patterned { spec, pattern, input },
             None => Call::Scatter { spec, layout: layout.with_components(spec.components), input },
         }
