@@ -323,7 +323,8 @@ fn flawed() -> Vec<Case> {
 /// With a quorum of the last voters' stores, all of them written, and joint quorums meanwhile, rival starts never both go on and lose no commit.
 fn resized() -> Vec<Case> {
     use resize::Flaw::{
-        FalseLoss, HalfSuffices, NoJointMajority, UnseenSuccessor, UnwrittenAnnex, WitnessSuffices,
+        CopyKeepsName, FalseLoss, HalfSuffices, NoJointMajority, UnrecordedSuccessor, UnseenSuccessor,
+        UnwrittenAnnex, WitnessSuffices,
     };
     let run = |ranks, stores, sizes, starts, votes| resize::Bounds {
         ranks,
@@ -332,10 +333,12 @@ fn resized() -> Vec<Case> {
         starts,
         votes,
         hands_over: false,
+        has_copy: false,
         flaw: None,
     };
     let cut_off = |bounds| resize::Bounds { flaw: Some(FalseLoss { is_declared: false }), ..bounds };
     let handed_over = resize::Bounds { hands_over: true, ..run(3, 4, &[2], 3, 2) };
+    let copied = resize::Bounds { has_copy: true, ..run(3, 4, &[2, 3], 2, 1) };
     let case = |size, bounds, expect| Case { claim: "resized", size, model: Model::Resize(bounds), expect };
     let (shrinks, grows): (&[Path], &[Path]) =
         (&[Path::Shrunk, Path::HalfSaved], &[Path::Grown, Path::HalfSaved]);
@@ -347,6 +350,8 @@ fn resized() -> Vec<Case> {
         (Size::Small, cut_off(run(2, 4, &[1, 2], 2, 2)), &[Path::Shrunk]),
         (Size::Small, cut_off(handed_over), &[Path::Shrunk]),
         (Size::Large, resize::Bounds { starts: 2, sizes: &[2, 3], ..handed_over }, shrinks),
+        (Size::Small, resize::Bounds { flaw: Some(UnrecordedSuccessor), ..handed_over }, &[Path::Shrunk]),
+        (Size::Large, cut_off(resize::Bounds { votes: 2, ..copied }), &[Path::Shrunk]),
         (Size::Large, run(2, 4, &[2], 2, 3), &[Path::Declared, Path::HalfSaved]),
         (Size::Large, run(4, 4, &[2], 2, 3), shrinks),
         (Size::Large, run(3, 3, &[1], 3, 2), shrinks),
@@ -366,7 +371,12 @@ fn resized() -> Vec<Case> {
     let flawed = flawed.map(|(flaw, bounds)| {
         case(Size::Small, resize::Bounds { flaw: Some(flaw), ..bounds }, Expect::Counterexample(Split))
     });
-    sound.into_iter().chain(flawed).collect()
+    let same_name = resize::Bounds { flaw: Some(CopyKeepsName), ..copied };
+    sound
+        .into_iter()
+        .chain(flawed)
+        .chain([case(Size::Large, same_name, Expect::Counterexample(LostCommit))])
+        .collect()
 }
 
 /// No block is given up while a replaced store may have it, and no store is asked for without need.

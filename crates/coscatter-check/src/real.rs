@@ -229,7 +229,12 @@ fn recovery_state(state: &State, bounds: &Bounds, first: usize) -> RecoveryState
         let as_voter = |epoch: usize| (rank < bounds.voters).then(|| id(epoch as u8));
         let has_begun = |at: &u8| last_yes.is_some() && state.epochs[usize::from(*at)].started;
         let begun = own.epoch.filter(has_begun).map(|at| epoch(state, bounds, at));
-        RecoveryState::of(Rank(rank as u32), memory(state, bounds, own), last_yes, false, &[])
+        // The quorums of successors are left to `resize`.
+        let memory = memory(state, bounds, own);
+        let named = memory.tail.commit_state.successor().or(memory.heard.successor());
+        let successor = named.zip(memory.epoch.as_ref().map(Epoch::quorum));
+        RecoveryState::of(Rank(rank as u32), memory, last_yes, false, &[])
+            .expecting(successor.as_slice())
             .running(begun.as_ref(), None)
             .serving(process.served().and_then(as_voter))
             .awaiting(process.pending_configs().filter_map(as_voter))

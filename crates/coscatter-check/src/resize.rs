@@ -15,7 +15,7 @@ use crate::real;
 use crate::search::{Report, breadth_first};
 use coscatter_base::{CommitState, Durability, EpochId, JobConfig, Outcome, Policy, Rank, Round, Stop};
 use coscatter_control::history::state::{
-    self as history, Blocks, EpochConfig, Memory, Quorum, RecoveryState, Tail, Tenure,
+    self as history, Alias, Blocks, EpochConfig, Fence, Memory, Origin, Quorum, RecoveryState, Tail, Tenure,
 };
 use std::fmt;
 
@@ -37,6 +37,10 @@ pub(crate) enum Flaw {
     NoJointMajority,
     /// A log that has handed over is adopted without a quorum of its successor's voters. Starts are as in an undeclared `FalseLoss`.
     UnseenSuccessor,
+    /// That of earlier releases: no store records the successor's voters. Starts are as above.
+    UnrecordedSuccessor,
+    /// A copy goes on under its original's name. Starts are as in an undeclared `FalseLoss`.
+    CopyKeepsName,
     /// The user's: the stores that a start lacks are only cut off, so no two starts share a store. They may be declared lost.
     FalseLoss { is_declared: bool },
 }
@@ -52,12 +56,34 @@ pub(crate) struct Bounds {
     pub votes: u8,
     /// Whether the first of the starts is a handover.
     pub hands_over: bool,
+    /// Whether the first of the other stores is a copy of the last rank's. Any later start may then share stores with the first.
+    pub has_copy: bool,
     pub flaw: Option<Flaw>,
 }
 
 impl Bounds {
     fn has_false_loss(&self) -> bool {
-        matches!(self.flaw, Some(Flaw::FalseLoss { .. } | Flaw::UnseenSuccessor))
+        matches!(
+            self.flaw,
+            Some(
+                Flaw::FalseLoss { .. }
+                    | Flaw::UnseenSuccessor
+                    | Flaw::UnrecordedSuccessor
+                    | Flaw::CopyKeepsName
+            )
+        )
+    }
+
+    fn is_copy(&self, store: u8) -> bool {
+        self.has_copy && u32::from(store) == self.ranks
+    }
+
+    fn store_id(&self, store: u8) -> u64 {
+        u64::from(store) + u64::from(!self.is_copy(store))
+    }
+
+    fn store_name(&self, store: u8) -> u64 {
+        if self.flaw == Some(Flaw::CopyKeepsName) { self.store_id(store) } else { u64::from(store) + 1 }
     }
 
     fn may_declare(&self) -> bool {
@@ -67,10 +93,13 @@ impl Bounds {
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Bounds { ranks, stores, sizes, starts, votes, hands_over, flaw } = self;
+        let Bounds { ranks, stores, sizes, starts, votes, hands_over, has_copy, flaw } = self;
         write!(f, "{ranks} ranks to {sizes:?} on {stores} stores, {starts} starts, {votes} rounds")?;
         if *hands_over {
             write!(f, ", after a handover")?;
+        }
+        if *has_copy {
+            write!(f, ", with a copy")?;
         }
         flaw.map_or(Ok(()), |flaw| write!(f, ", {flaw:?}"))
     }
@@ -82,10 +111,6 @@ struct Log(u16);
 
 fn epoch_id(place: u8) -> EpochId {
     EpochId(u64::from(place) + 1)
-}
-
-fn store_id(store: u8) -> u64 {
-    u64::from(store) + 1
 }
 
 impl Log {
@@ -174,6 +199,9 @@ impl Job {
             holder: Some(0),
             log: Log(0),
         });
+        if bounds.has_copy {
+            job.stores[bounds.ranks as usize] = Store { holder: None, ..job.stores[0] };
+        }
         job
     }
 
@@ -192,7 +220,7 @@ impl Job {
         let (it, id) = (&self.epochs[usize::from(place)], epoch_id(place));
         let quorum = |(stores, earlier): (Stores, &Epoch)| Quorum {
             number: earlier.number.into(),
-            stores: members(stores).map(store_id).collect(),
+            stores: members(stores).map(|it| bounds.store_name(it)).collect(),
         };
         let joint = it.still_joint().into_iter().zip(&self.epochs);
         let joint = joint.filter(|(stores, _)| *stores != 0 && bounds.flaw != Some(Flaw::NoJointMajority));
@@ -201,7 +229,7 @@ impl Job {
             number: it.number.into(),
             id,
             size: it.ranks.count_ones(),
-            voters: (0..).map(Rank).zip(members(it.ranks).map(store_id)).collect(),
+            voters: (0..).map(Rank).zip(members(it.ranks).map(|it| bounds.store_name(it))).collect(),
             ancestors: Vec::new(),
             joint: joint.map(quorum).collect(),
         };
@@ -240,12 +268,26 @@ impl Job {
             memory.tail = Tail { position: (2, 0), commit_state: log.commit_state().naming(epoch_id(1)) };
         }
         let is_promised = named_by.is_some() && (ranks & !unpromised) >> store & 1 == 1;
-        let successor = (is_promised && bounds.flaw != Some(Flaw::UnseenSuccessor))
-            .then(|| (epoch_id(1), self.real_epoch(bounds, 1).quorum()));
+        let successor = (is_promised && bounds.flaw != Some(Flaw::UnrecordedSuccessor)).then(|| {
+            (
+                epoch_id(1),
+                self.real_epoch(bounds, (bounds.flaw != Some(Flaw::UnseenSuccessor)).into()).quorum(),
+            )
+        });
         // There are no blocks here, so all ranks catch up at once.
         let mut tenure = Tenure::default();
         memory.epoch.iter().for_each(|it| _ = tenure.add(it.number, it.id));
-        let state = RecoveryState::of(rank, memory, last_yes, !is_witness, &[]);
+        let mut state = RecoveryState::of(rank, memory, last_yes, !is_witness, &[]);
+        if bounds.is_copy(store) && place == Some(0) {
+            state = state.with_store(&[], Origin { fence: Fence::Copied, ..Origin::default() }, None);
+        } else if bounds.is_copy(store) {
+            let named = history::Epoch {
+                voters: vec![(rank, bounds.store_name(store))],
+                ..self.real_epoch(bounds, 0)
+            };
+            state = state
+                .known_as(rank, Alias::of_voter(&named, rank, bounds.store_id(store)).expect("it votes"));
+        }
         state.expecting(successor.as_slice()).answering(&tenure, &Blocks::new())
     }
 
@@ -269,7 +311,7 @@ impl Job {
             if ranks >> store & 1 == 1 {
                 all.merge(self.report(bounds, (rank, store), may_witness));
             } else if annexed >> store & 1 == 1 {
-                all.merge(self.report(bounds, (rank, store), false).annexed(rank, store_id(store)));
+                all.merge(self.report(bounds, (rank, store), false).annexed(rank, bounds.store_id(store)));
             } else {
                 all.merge(RecoveryState::of(rank, Memory::default(), None, true, &[]));
             }
@@ -281,7 +323,7 @@ impl Job {
             keep: 8,
             policy: Policy::Direct,
         };
-        let member_info = |(rank, store)| real::member_info(rank, store_id(store), job_config);
+        let member_info = |(rank, store)| real::member_info(rank, bounds.store_id(store), job_config);
         let member_infos = Vec::from_iter(members(places).enumerate().map(member_info));
         let adopt = |all: &RecoveryState| {
             all.adopt(&job_config, &member_infos, history::Epoch { size, ..next.clone() }, false)
@@ -299,7 +341,8 @@ impl Job {
         let mut steps = Vec::new();
         let usable = self.among((1 << bounds.stores) - 1, |store| {
             store.promised != u8::MAX
-                && !(bounds.has_false_loss() && store.holder > Some(bounds.hands_over.into()))
+                && !(bounds.has_false_loss()
+                    && store.holder > Some((bounds.hands_over || bounds.has_copy).into()))
         });
         let subsets = |of: Stores| (0..=of).filter(move |it| it & !of == 0);
         if bounds.hands_over && self.starts == 0 {

@@ -7,7 +7,7 @@
 use super::vacated::Emptying;
 use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
-use crate::history::state::{Fence, Memory, RecoveryState, Tenure};
+use crate::history::state::{Alias, Fence, Memory, RecoveryState, Tenure};
 use crate::membership::members::{Annexation, BlockRuns, SavedMembers};
 use crate::recovery::{Attempt, Message, Step};
 use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, Time, mix};
@@ -103,7 +103,14 @@ impl Control {
         if self.emptying == Emptying::Finding {
             return self.lock_vacated(stores);
         }
-        let ((part, parts), strays) = (self.share(mail), self.strays(mail, stores));
+        let ((part, parts), mut strays) = (self.share(mail), self.strays(mail, stores));
+        // A rank may be on such a store's original. Only rank 0 can tell.
+        let names = self.job_names(mail);
+        strays.extend(stores.iter().filter(|store| {
+            let state = store.saved.as_deref().and_then(|saved| decode_state(saved).ok());
+            store.job.is_none_or(|job| names.contains(&job))
+                && state.is_some_and(|(_, it)| it.alias != Alias::default())
+        }));
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
         for store in strays {
             let Ok(saved) = store.saved.as_deref().map(decode_state).transpose() else { continue };
@@ -119,6 +126,7 @@ impl Control {
                 is_finders_share: store.rank.0 % parts == part,
                 fence: members.origin(&memory, &store.location).fence,
                 promised: memory.promised,
+                alias: members.alias,
                 has_commit: memory.has_any_commit(),
                 epoch: memory.epoch.as_ref().map(EpochSummary::of),
             });
@@ -207,7 +215,11 @@ impl Control {
                 .answering(&Tenure::default(), &members.given_up.blocks())
                 .with_store(&other_labels, origin, blocks.iter().map(|id| id.round).max());
             all.merge(
-                state.expecting(&members.successors).annexed(stand_in, id).holding(mail.me, &extra_replicas),
+                state
+                    .known_as(stand_in, members.alias)
+                    .expecting(&members.successors)
+                    .annexed(stand_in, id)
+                    .holding(mail.me, &extra_replicas),
             );
             let members = SavedMembers { location: Some(location), origin, ..members };
             if self.emptying == Emptying::Done {
@@ -231,6 +243,7 @@ impl Control {
             if let Some((epoch_config, custody)) = epoch_config {
                 memory.install(epoch_config);
                 members.successors.clear();
+                members.alias = members.alias.after(members.origin.fence, epoch_config.epoch.id);
                 members.annexation = Annexation::Vacated;
                 members.given_up = BlockRuns::kept(&custody.given_up, &memory.heard);
                 (members.claims, members.origin.fence) = (Vec::new(), Fence::Holds);

@@ -17,7 +17,7 @@ mod vacated;
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
 use crate::history::inventory::Neighbours;
-use crate::history::state::{Custody, Epoch, Memory, Origin, Quorum, Tenure};
+use crate::history::state::{Alias, Custody, Epoch, Memory, Origin, Quorum, Tenure};
 use crate::liveness::watch::Heartbeat;
 use crate::membership::directory::{Directory, Vetting, Voice};
 use crate::membership::fencing::Claim;
@@ -101,6 +101,7 @@ pub struct Control {
     other_labels: Vec<Memory>,
     location: Location,
     origin: Origin,
+    alias: Alias,
     /// The last round in which this rank has agreed to close.
     last_close: Option<Round>,
     /// The last round for which this rank voted yes. None until this process has stored an epoch.
@@ -178,6 +179,7 @@ impl Control {
             other_labels,
             location,
             origin,
+            alias: members.as_ref().map(|it| it.alias).unwrap_or_default(),
             last_close: None,
             last_yes: None,
             parting_yes: members.as_ref().and_then(|it| it.parting_yes),

@@ -19,6 +19,9 @@ impl Control {
         };
         let (all, roster) = (all.unwrap_or_default(), attempt.roster.clone());
         let (member_infos, job_config) = (roster.member_infos(), &self.settings.job_config);
+        if step == Step::Find {
+            attempt.inventory.drop_taken(&all, member_infos);
+        }
         let id = EpochId(mix(self.entropy ^ mix(self.ballot.1)));
         let voters = roster.topology().voters().into_iter();
         let next = Epoch {
@@ -26,7 +29,7 @@ impl Control {
             number: all.next_number(),
             id,
             size: job_config.size,
-            voters: voters.map(|rank| (rank, member_infos[rank.index()].store)).collect(),
+            voters: voters.map(|rank| (rank, all.next_store_name(&member_infos[rank.index()], id))).collect(),
             ancestors: Vec::new(),
             joint: Vec::new(),
         };

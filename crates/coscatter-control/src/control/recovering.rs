@@ -3,7 +3,7 @@
 use super::{Control, Output, Saver};
 use crate::commit::coordinator::Coordinator;
 use crate::history::inventory::Neighbours;
-use crate::history::state::{CommitId, EpochConfig, Fence, RecoveryState};
+use crate::history::state::{Alias, CommitId, EpochConfig, Fence, RecoveryState};
 use crate::membership::fencing::{Claim, Held};
 use crate::recovery::{Attempt, Ballot, Message, News, Order, PendingConfig, Step};
 use coscatter_base::codec::decode;
@@ -264,6 +264,7 @@ impl Control {
             .resizing(self.directory.may_resize)
             .declaring(self.declared.clone())
             .expecting(&self.successors)
+            .known_as(me, self.alias)
             .answering(&self.tenure, &self.custody.given_up)
             .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
@@ -407,6 +408,8 @@ impl Control {
 
     fn install(&mut self, mail: &mut Mail, epoch_config: &EpochConfig, saver: Saver) {
         self.memory.install(epoch_config);
+        self.alias = Alias::of_voter(&epoch_config.epoch, mail.me, self.member_info().store)
+            .unwrap_or(self.alias.after(self.origin.fence, epoch_config.epoch.id));
         self.successors.retain(|(_, quorum)| quorum.number > epoch_config.epoch.number);
         (self.other_labels, self.origin.fence) = (Vec::new(), Fence::Holds);
         self.last_yes.get_or_insert(Round(0));

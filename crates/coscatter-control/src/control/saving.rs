@@ -13,6 +13,7 @@ impl Control {
             claims: self.directory.members(now),
             location: Some(self.location),
             origin: self.origin,
+            alias: self.alias,
             parting_yes: self.parting_yes,
             successors: self.successors.clone(),
             tenure: self.tenure.clone(),

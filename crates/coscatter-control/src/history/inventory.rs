@@ -1,8 +1,8 @@
 //! What lies on the disks of a job that recovers: stores that are no rank's own, and blocks. It is gathered up the tree.
 
 use super::epoch_config::MAX_ANCESTORS;
-use super::state::{Blocks, Epoch, Fence, RecoveryState};
-use coscatter_base::{BlockId, CommitState, EpochId, Rank, Round, mix};
+use super::state::{Alias, Blocks, Epoch, Fence, RecoveryState};
+use coscatter_base::{BlockId, CommitState, EpochId, MemberInfo, Rank, Round, mix};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,7 @@ pub(crate) struct Candidate {
     pub is_finders_share: bool,
     pub fence: Fence,
     pub promised: u64,
+    pub alias: Alias,
     pub has_commit: bool,
     pub epoch: Option<EpochSummary>,
 }
@@ -75,6 +76,19 @@ impl Inventory {
         };
         let known = self.candidates.entry(candidate.store).or_insert(candidate);
         *known = std::cmp::max_by_key(*known, candidate, merit);
+    }
+
+    /// Forgets the stores that are those of these `members`, which say this of their `own`.
+    pub fn drop_taken(&mut self, own: &RecoveryState, members: &[MemberInfo]) {
+        for MemberInfo { rank, store, .. } in members {
+            if self
+                .candidates
+                .get(store)
+                .is_some_and(|it| !own.is_behind_copy(*rank, (it.alias, it.promised)))
+            {
+                self.candidates.remove(store);
+            }
+        }
     }
 
     pub fn add_block(&mut self, id: BlockId) {

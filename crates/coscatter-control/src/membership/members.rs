@@ -5,7 +5,7 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::fencing::{Claim, Held};
-use crate::history::state::{Blocks, Epoch, Fence, Memory, Origin, Quorum, Tenure, Timeline};
+use crate::history::state::{Alias, Blocks, Epoch, Fence, Memory, Origin, Quorum, Tenure, Timeline};
 use coscatter_base::codec::{append, decode, decode_prefix, encode};
 use coscatter_base::{CommitState, EpochId, Location, Malformed, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ pub(crate) struct SavedMembers {
     /// The kept blocks that its last epoch does without.
     pub given_up: BlockRuns,
     pub annexation: Annexation,
+    pub alias: Alias,
 }
 
 /// A store's part in annexing.
@@ -130,8 +131,9 @@ pub fn timeline_of(saved: &[u8]) -> Option<Timeline> {
 ///
 /// A new job's first promise is of epoch 1. A store with a later one, and no epoch yet, is being added to a job.
 pub fn may_be_needed(saved: &[u8], store: u64, here: usize) -> bool {
-    let votes_for_others = |it: &Epoch| it.size as usize > here && it.quorum().stores.contains(&store);
-    decode_state(saved).is_ok_and(|(it, _)| {
+    decode_state(saved).is_ok_and(|(it, members)| {
+        let votes_for_others =
+            |it: &Epoch| it.size as usize > here && it.quorum().stores.contains(&members.alias.name(store));
         it.has_any_commit() || it.epoch.as_ref().map_or(it.promised > 1, votes_for_others)
     })
 }

@@ -97,9 +97,11 @@ impl Vacancies {
             (reserves.poller, reserves.answered) = Default::default();
             return;
         }
-        let restarted = voters
-            .iter()
-            .filter_map(|&(rank, store)| successor(rank).filter(|it| it.store == store).cloned());
+        let restarted = voters.iter().filter_map(|&(rank, _)| {
+            successor(rank)
+                .filter(|it| it.store == coordinator.roster.member_infos()[rank.index()].store)
+                .cloned()
+        });
         let restarted = Vec::from_iter(restarted);
         let is_in_place = |&rank: &Rank| {
             successor(rank)

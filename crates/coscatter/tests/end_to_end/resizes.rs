@@ -99,6 +99,16 @@ fn a_launcher_keeps_the_stores_of_a_grown_job_that_vote_and_hold_no_block_yet() 
 }
 
 #[test]
+fn a_resize_finds_a_moved_store_though_a_rank_is_on_its_original() {
+    let machines = machines_after("ab");
+    let copied =
+        std::process::Command::new("cp").args(["-a", "b", "c"]).current_dir(machines.0.path()).status();
+    assert!(copied.unwrap().success());
+    machines.run("ac", false, |world| step(world, 1));
+    machines.run("abc", true, |world| step(world, 2));
+}
+
+#[test]
 fn once_a_resized_job_has_joined_it_can_lose_any_machine() {
     for (lost, rest) in [("a", "bce"), ("b", "cae"), ("c", "eab"), ("e", "abc")] {
         let machines = machines_after("aabbccdd");

@@ -160,7 +160,11 @@ impl RecoveryState {
     /// Whether one of these `ranks` is on a store that the job may have had before another took its place.
     pub fn has_replaced_store(&self, ranks: &[Rank], holders: &[MemberInfo]) -> bool {
         let is_voters = |it: &MemberInfo| {
-            self.last_epoch().is_some_and(|last| last.voters.contains(&(it.rank, it.store)))
+            self.last_epoch().is_some_and(|last| {
+                last.voters
+                    .iter()
+                    .any(|&(rank, name)| rank == it.rank && self.store_name(holders, rank) == Some(name))
+            })
         };
         let used = self.ranks(|it| it.epoch.is_some());
         holders.iter().any(|it| ranks.contains(&it.rank) && used.contains(&it.rank) && !is_voters(it))

@@ -19,7 +19,7 @@ use coscatter_base::{
     Stop,
 };
 pub use custody::{Blocks, Custody, Tenure};
-pub use origin::{Fence, Origin, Timeline};
+pub use origin::{Alias, Fence, Origin, Timeline};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -187,6 +187,8 @@ pub struct RecoveryState {
     permissions: Vec<Permission>,
     /// The stores that no rank has as its own, each with the number under which it is counted like one.
     annexed: Vec<(Rank, u64)>,
+    /// The ranks whose stores were once copies.
+    aliases: Vec<(Rank, Alias)>,
 }
 
 impl RecoveryState {
@@ -311,6 +313,7 @@ impl RecoveryState {
         self.logs.extend(other.logs);
         unite(&mut self.permissions, other.permissions);
         self.annexed.extend(other.annexed);
+        self.aliases.extend(other.aliases);
         self.promised_logs.extend(other.promised_logs);
         self.shared.retain(|epoch| other.shared.contains(epoch));
         self.extra_replicas.extend(other.extra_replicas);

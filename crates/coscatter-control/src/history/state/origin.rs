@@ -7,7 +7,7 @@
 //! Invariant: no epoch is founded among stores of two timelines.
 
 use super::{Epoch, RecoveryState};
-use coscatter_base::{EpochId, Location, Rank, Stop};
+use coscatter_base::{EpochId, Location, MemberInfo, Rank, Stop};
 use serde::{Deserialize, Serialize};
 
 /// How far a process can rule out that the one which stored its last epoch still serves that. The surest comes first.
@@ -45,6 +45,29 @@ impl Fence {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timeline(pub u64);
 
+/// What sets the name under which a store votes apart from its id.
+///
+/// A copy has its original's id. It takes another name with the first epoch that it stores, or both would count as that voter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Alias(u64);
+
+impl Alias {
+    /// The name of the store with this `id`.
+    pub fn name(self, id: u64) -> u64 {
+        id ^ self.0
+    }
+
+    /// That of a store with this `fence`, once it has stored `epoch`.
+    pub fn after(self, fence: Fence, epoch: EpochId) -> Alias {
+        if fence == Fence::Copied { Alias(epoch.0) } else { self }
+    }
+
+    /// That of the store with this `id`, if its `rank` votes in `epoch`.
+    pub fn of_voter(epoch: &Epoch, rank: Rank, id: u64) -> Option<Alias> {
+        epoch.voters.iter().find(|(voter, _)| *voter == rank).map(|(_, name)| Alias(name ^ id))
+    }
+}
+
 /// What a store knows of having been copied, moved or restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
@@ -66,6 +89,33 @@ impl Origin {
 }
 
 impl RecoveryState {
+    /// The recovery state of a `rank` whose store has this `alias`.
+    pub fn known_as(mut self, rank: Rank, alias: Alias) -> RecoveryState {
+        self.aliases.extend((alias != Alias::default()).then_some((rank, alias)));
+        self
+    }
+
+    fn alias(&self, rank: Rank) -> Alias {
+        self.aliases.iter().find(|(it, _)| *it == rank).map(|(_, alias)| *alias).unwrap_or_default()
+    }
+
+    /// The name under which the store of `rank` has voted so far. A copy still has its original's.
+    pub(super) fn store_name(&self, holders: &[MemberInfo], rank: Rank) -> Option<u64> {
+        Some(self.alias(rank).name(holders.get(rank.index())?.store))
+    }
+
+    /// The name under which the store of this `member` votes in the `next` epoch.
+    pub fn next_store_name(&self, member: &MemberInfo, next: EpochId) -> u64 {
+        let account = self.accounts.iter().find(|(_, ranks)| ranks.contains(&member.rank));
+        let fence = account.map(|(it, _)| it.origin.fence).unwrap_or_default();
+        self.alias(member.rank).after(fence, next).name(member.store)
+    }
+
+    /// Whether a store with the id of that of `rank` is a copy, which has gone on in its place.
+    pub fn is_behind_copy(&self, rank: Rank, (alias, promised): (Alias, u64)) -> bool {
+        alias != self.alias(rank) && self.ranks(|it| it.promised < promised).contains(&rank)
+    }
+
     /// From the recovery state of *all* ranks: the job's timeline. It is that of most running processes, or else of most stores.
     pub fn timeline(&self) -> Timeline {
         let support = |&timeline: &Timeline| {

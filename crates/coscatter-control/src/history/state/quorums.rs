@@ -51,15 +51,14 @@ impl RecoveryState {
 
     /// The epoch to which this log has handed over, if it has, and its voters.
     pub(super) fn successor(&self, memory: &Memory) -> Option<&(EpochId, Quorum)> {
-        let named = memory.tail.commit_state.successor().or(memory.heard.successor())?;
+        let named = named_successor(memory)?;
         self.branches.iter().flat_map(|it| &it.successors).find(|(id, _)| *id == named)
     }
 
     /// The quorums that it takes to go on from `old`, each with those of its stores that these `holders` have.
     fn quorums(&self, old: &Epoch, memory: &Memory, holders: &[MemberInfo]) -> Vec<(Quorum, Vec<u64>)> {
         let among = |quorum: Quorum, ranks: Vec<Rank>| {
-            let held =
-                BTreeSet::from_iter(ranks.iter().filter_map(|it| Some(holders.get(it.index())?.store)));
+            let held = BTreeSet::from_iter(ranks.iter().filter_map(|&it| self.store_name(holders, it)));
             let found = quorum.stores.iter().copied().filter(|it| held.contains(it)).collect();
             (quorum, found)
         };
@@ -91,8 +90,10 @@ impl RecoveryState {
         memory: &Memory,
         holders: &[MemberInfo],
     ) -> Result<Vec<Quorum>, Stop> {
+        // Earlier releases did not record a successor's voters. Any store that this start lacks may be among them.
+        let needs_all = named_successor(memory).is_some() && self.successor(memory).is_none();
         let demand = |(quorum, found): (Quorum, Vec<u64>)| {
-            if quorum.is_met_by(&found) {
+            if quorum.is_met_by(&found) && !(needs_all && found != quorum.stores) {
                 return Ok(quorum);
             }
             match self.missing_stores(holders, old.size as usize) {
@@ -104,6 +105,10 @@ impl RecoveryState {
         let quorums = self.quorums(old, memory, holders).into_iter().map(demand);
         quorums.filter(|it| !it.as_ref().is_ok_and(|it| it.stores.is_empty())).collect()
     }
+}
+
+fn named_successor(memory: &Memory) -> Option<EpochId> {
+    memory.tail.commit_state.successor().or(memory.heard.successor())
 }
 
 fn no_majority((quorum, found): (Quorum, Vec<u64>)) -> Stop {

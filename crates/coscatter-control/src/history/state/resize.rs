@@ -23,9 +23,9 @@ impl RecoveryState {
         RecoveryState { extra_replicas: owners.iter().map(|&owner| (owner, holder)).collect(), ..self }
     }
 
-    /// Whether any of these ranks may resize the job.
+    /// Whether any of these ranks may resize the job. One that is running has its size.
     pub fn may_resize(&self) -> bool {
-        self.permissions.contains(&Permission::Resize)
+        self.permissions.contains(&Permission::Resize) && !self.is_running()
     }
 
     /// The history that the job goes on from, if any of these stores has a commit of it.
@@ -38,9 +38,7 @@ impl RecoveryState {
     /// Whether the last epoch began with as many ranks as have these member infos, all have stored it, and its voters are in their places.
     pub fn is_in_place(&self, member_infos: &[MemberInfo]) -> bool {
         self.last_epoch().is_some_and(|last| {
-            let is_here = |&(rank, store): &(Rank, u64)| {
-                member_infos.get(rank.index()).is_some_and(|it| it.store == store)
-            };
+            let is_here = |&(rank, store): &(Rank, u64)| self.store_name(member_infos, rank) == Some(store);
             [last.size as usize, self.count(|it| it.has(last))] == [member_infos.len(); 2]
                 && last.voters.iter().all(is_here)
                 && last.joint.is_empty()
@@ -104,7 +102,10 @@ impl RecoveryState {
         }
         for epoch in all.branches.iter_mut().flat_map(|branch| &mut branch.memory.epoch) {
             for (nobody, (voter, store)) in (holders.len()..).zip(&mut epoch.voters) {
-                *voter = Rank(holders.iter().position(|it| it.store == *store).unwrap_or(nobody) as u32);
+                let mut ranks = (0..holders.len() as u32).map(Rank);
+                *voter = ranks
+                    .find(|&it| self.store_name(&holders, it) == Some(*store))
+                    .unwrap_or(Rank(nobody as u32));
             }
         }
         (all, holders)

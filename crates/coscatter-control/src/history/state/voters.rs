@@ -29,7 +29,7 @@ impl RecoveryState {
         let founders = self.ranks(|it| it.may_have_founded(old) || (is_running && has_pending_config(it)));
         let lost_with = |stale: &[Rank]| {
             let is_here = |&(rank, store): &(Rank, u64)| {
-                member_infos.get(rank.index()).is_some_and(|member_info| member_info.store == store)
+                self.store_name(member_infos, rank) == Some(store)
                     && founders.contains(&rank)
                     && !stale.contains(&rank)
             };
@@ -57,8 +57,7 @@ impl RecoveryState {
         member_infos: &[MemberInfo],
     ) -> bool {
         let closed = self.ranks(|it| it.has_closed && it.decided == tail.decided() && it.has(old));
-        let stores =
-            BTreeSet::from_iter(closed.iter().filter_map(|it| Some(member_infos.get(it.index())?.store)));
+        let stores = BTreeSet::from_iter(closed.iter().filter_map(|&it| self.store_name(member_infos, it)));
         let voters = old.voters.iter().filter(|(_, store)| stores.contains(store));
         tail.is_closed() && voters.count() > old.voters.len() / 2
     }

@@ -109,7 +109,7 @@ impl Directory {
         let (own, its) = (self.member_info(), &rival.member_info);
         own.job_config.durability == Durability::Stored
             && own.address != its.address
-            && (own.store != its.store || self.vetting.is_copy)
+            && (own.store != its.store || self.vetting.is_copy || rival.has_joined_outside(&self.lineage))
             && self.epoch.as_ref().map_or(rival.has_joined(), |it| rival.has_joined_other_than(it.history))
             && !self.own.has_beaten(rival)
             && !self.may_be_apart(rival)

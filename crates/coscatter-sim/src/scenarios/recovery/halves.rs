@@ -4,8 +4,13 @@ use super::*;
 use crate::disk::Image;
 use coscatter_base::LostStores;
 
-fn empty(id: u64) -> Image {
+pub(super) fn empty(id: u64) -> Image {
     Image { id, ..Image::default() }
+}
+
+fn as_upgraded(store: &mut Image) {
+    let (memory, _) = coscatter_base::codec::decode_prefix(store.saved.as_ref().unwrap()).unwrap();
+    store.saved = Some(coscatter_control::upgraded_state(&memory, Default::default(), None).into());
 }
 
 #[track_caller]
@@ -54,6 +59,20 @@ fn a_survivor_does_not_vouch_for_most_voters_that_nobody_has_declared_lost_and_w
 }
 
 #[test]
+fn ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused() {
+    let mut trial = job(&[0, 1, 2], 2);
+    let stores = trial.power_off();
+    trial.job.may_resize = true;
+    let pids = trial.start_all_on(&stores);
+    trial.commit_among(&pids);
+    pids[..2].iter().for_each(|&pid| trial.job.kill(pid));
+    let newcomers = [0, 1].map(|rank| trial.start_afresh(rank, rank as usize));
+    trial.pass(ms(10_000));
+    assert_eq!(trial.stop_of(pids[2]), None);
+    missing(trial.stop_of(newcomers[0]), &[0, 1]);
+}
+
+#[test]
 fn a_start_on_the_old_stores_of_two_replaced_partners_stops_and_the_job_resumes_on_the_new_ones() {
     let mut trial = job(&[0, 1, 2, 3, 4], 0);
     let old = [1, 2].map(|pid| {
@@ -97,8 +116,11 @@ fn a_log_that_has_handed_over_is_not_adopted_without_most_voters_of_its_successo
     trial.start_afresh(1, 3);
     trial.step_until(|job| names_successor(&job.processes[2].disk.image));
     // Rank 0 and the new rank 1 may have begun that epoch, and are most of its voters.
-    let stores = [empty(1), trial.job.processes[1].disk.image.clone(), trial.power_off().remove(2)];
+    let mut stores = [empty(1), trial.job.processes[1].disk.image.clone(), trial.power_off().remove(2)];
     missing(Some(trial.refuse(&stores)), &[0, 1]);
+    // Earlier releases did not record who those are.
+    stores[1..].iter_mut().for_each(as_upgraded);
+    missing(Some(trial.refuse(&stores)), &[0]);
 }
 
 #[test]
@@ -275,10 +297,7 @@ fn a_store_that_was_annexed_does_not_pass_for_its_ranks_current_one() {
     missing(Some(trial.refuse(&stores)), &[5, 7]);
 
     // Earlier releases recorded nothing of that.
-    for store in &mut stores {
-        let (memory, _) = coscatter_base::codec::decode_prefix(store.saved.as_ref().unwrap()).unwrap();
-        store.saved = Some(coscatter_control::upgraded_state(&memory, Default::default(), None).into());
-    }
+    stores.iter_mut().for_each(as_upgraded);
     missing(Some(trial.refuse(&stores)), &[5, 7]);
 }
 

@@ -1,6 +1,7 @@
 //! Rival processes and partitions, in situations that rare seeds came upon. Any change deals a seed's faults
 //! afresh, so here they are staged.
 
+mod aliases;
 mod backups;
 mod closes;
 mod copies;
