@@ -16,3 +16,6 @@ and `hung_members_get_their_seats_back_from_newcomers_that_were_refused`.
 **Cost.** A newcomer waits for the fetch, or for 1 s if its predecessor is silent.
 
 **What failed.** The first repair had a newcomer ask only while a replaced store was catching up. So both holders of a block could still be ousted at once.
+
+**Still open.** A copy of the claim can outlive the refusal, and a member that wakes stops for it. Where that copy lies was not traced. And if most voters hang while a survivor has an open vote, all stop as *log lost*.
+With two of three hosts paused for 7 s beside reinstalled seeds, each happened in 1 of 7 runs. No store was changed. `known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused` shows the first.

@@ -17,7 +17,7 @@ Each epoch also records the blocks that it has given up. That ends two needless 
 
 The other checks had been lax. The umpire now accepts *stores missing* only if every named rank has had another store, and some block was on no disk since the last complete recovery. The main model declares a loss only where a quorum is lost.
 
-**Cost.** The state has format 7, which 0.2.0 refuses. A replaced store saves once more. If the last copy of a block turns out to be damaged while a new store catches up, ranks that should hold it stop, a survivor too, and the job needs a declaration. It used to go on without the block.
+**Cost.** The state has format 7, which 0.2.0 refuses. A replaced store saves once more. If the last copy of a block turns out to be damaged while a new store catches up, ranks that should hold it stop, a survivor too, and the job needs a declaration. It used to go on without the block. No rank can tell whether the replaced store still has it, and the model's `OnlyAtTheStart` loses it where it does.
 A state records at most 512 runs of lost blocks, and asks again for any beyond those. An earlier release's job that lacks a block, and has no commit in its last epoch, needs one declaration.
 
 **What failed.** The first repair counted a store that had promised the last epoch's number, and lost blocks more often. Undoing it was not enough. A number does not say which epoch was promised, so the record is of ids.

@@ -1,6 +1,6 @@
 # Doubts that no store can settle
 
-Each of these looks, to every rank, just like a run in which the opposite is right. They were weighed again beside [the rule for missing stores](two-halves.md), and stay open. No code was tried.
+Each of these looks, to every rank, just like a run in which the opposite is right. They were weighed again beside [the rule for missing stores](two-halves.md), and stay open.
 
 | what happens | the run that looks the same | expected failure |
 |---|---|---|
@@ -12,18 +12,7 @@ Each of these looks, to every rank, just like a run in which the opposite is rig
 
 Only the first can give a wrong outcome. In the others nothing is changed, and the job goes on once that host has empty stores, the leftover is killed, or the rank is started again.
 
-## Why no rule can fence a snapshot
-
-Take a snapshot of every volume while the job runs, and start it on other machines that cannot reach the first. The new ranks read the very bytes that a power loss at that moment would have left, and hear nobody else.
-After a power loss they must go on (promise 13), so they go on here. The old ranks see nothing at all, so they go on too. Each side's messages and disks are those of a run in which it is right, so no protocol among the ranks can stop either.
-
-| tried on paper | why it fails |
-|---|---|
-| Votes and locks that expire. | The originals renew theirs among themselves. |
-| A declaration for every start on other machines. | A cloned machine, or a volume that is rolled back in place, shows no move. And every requeued job on a shared disk would need an operator. |
-| Leaving the open round undecided until the originals answer. | After a real power loss they never do. |
-
-It takes a witness that is not copied with the stores. `coscatter store restore` makes the operator that witness.
+[Snapshots](bug-snapshots-beside-hung-originals.md) have a page of their own.
 
 ## Why no state of a fixed size can place every old disk
 

@@ -216,6 +216,8 @@ impl Control {
             self.parting_yes = self.memory.epoch.as_ref().map(|epoch| epoch.id).zip(self.last_yes);
             self.save(mail, Saver::Parting(stop));
         } else {
+            self.directory.retract(mail.now);
+            self.out.extend(self.directory.out.drain(..).map(|(to, post)| Output::Post(to, post)));
             self.out.push_back(Output::Stopped(stop));
         }
     }

@@ -120,7 +120,8 @@ impl Control {
                 Request { asker, asked_at: now, held_until, is_confirmed: false, voters: BTreeSet::new() }
             }
         };
-        let answer = if now >= request.held_until {
+        // Ranks that start at the seeds of a job that has left those may know of it through this process alone.
+        let answer = if now >= request.held_until && !self.directory.has_left_seeds() {
             Answer::Free
         } else if request.is_confirmed && !epoch.has_quorum_without(&[me].into()) {
             Answer::Needed(LostStores { ranks: vec![me], epoch: epoch.id })

@@ -14,9 +14,8 @@ const KNOWN_GAP: Duration = Duration::from_millis(400);
 /// How often a seed of a large job passes on all the claims that rank 0 may lack.
 const FORWARD_GAP: Duration = Duration::from_millis(250);
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
-/// How often a job that has left its seeds' hosts greets those, and how many of its voters do.
+/// How often the voters of a job that has left its seeds' hosts greet those.
 const BEACON_GAP: Duration = Duration::from_millis(250);
-const BEACONS: usize = 2;
 
 impl Directory {
     pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Announcement {
@@ -32,11 +31,15 @@ impl Directory {
         }
     }
 
+    /// Whether this is a member of a job that meets at reserve seeds.
+    pub fn has_left_seeds(&self) -> bool {
+        self.epoch.is_some() && !self.contacts.is_empty()
+    }
+
     /// Greets the seeds of a job that meets elsewhere by now. Ranks that start there would otherwise begin a new history.
     pub(super) fn beacon(&mut self, now: Time) {
         let me = self.member_info().rank;
-        let is_beacon = |it: &Epoch| it.voters.iter().take(BEACONS).any(|(voter, _)| *voter == me);
-        if self.contacts.is_empty() || !self.epoch.as_deref().is_some_and(is_beacon) {
+        if !self.has_left_seeds() || !self.epoch.as_ref().is_some_and(|it| it.has_voter(me)) {
             self.beacon_at = None;
         } else if *self.beacon_at.get_or_insert(now + BEACON_GAP) <= now {
             self.beacon_at = Some(now + BEACON_GAP);

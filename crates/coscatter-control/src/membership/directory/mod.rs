@@ -307,6 +307,14 @@ impl Directory {
         }
     }
 
+    /// This process is refused. A seed that was not on the roll would otherwise show its claim to a member that wakes.
+    pub fn retract(&mut self, now: Time) {
+        if self.epoch.is_none() {
+            self.own.retract();
+            self.post_to_seeds(&self.greeting(now, Vec::new()));
+        }
+    }
+
     /// The members that this rank is to save.
     pub fn members(&self, now: Time) -> Vec<Claim> {
         let seats = remembered_by(self.member_info().rank, self.member_info().job_config.size)

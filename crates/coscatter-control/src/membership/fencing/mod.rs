@@ -412,6 +412,12 @@ impl Contender {
         names.any(|name| rival.ground(name) >= Some(Ground::Proof))
     }
 
+    /// It will never join, so no rival need stop for it.
+    pub fn retract(&mut self) {
+        self.claim.succeeds.retain(|(name, _)| self.former_names.contains(name));
+        self.claim.version = self.claim.version.saturating_add(1);
+    }
+
     /// Settles with `rival` whatever their ages.
     pub fn beat(&mut self, rival: &Claim) -> Verdict {
         self.settle(rival.name(), Ground::Proof)

@@ -252,6 +252,43 @@ fn known_issue_a_job_that_restarts_on_snapshots_of_whole_volumes_does_not_fence_
     }
 }
 
+/// So whatever lets a job resume after that power loss has it go on beside the originals too.
+#[test]
+fn ranks_on_snapshots_cannot_tell_hung_originals_from_a_power_loss() {
+    let run = |delay, has_lost_power: bool| {
+        let mut trial = job(&[0, 0, 1], 1);
+        trial.pass(ms(100));
+        let round = trial.call();
+        trial.pass_time(delay).unwrap();
+        (0..2).for_each(|pid| trial.job.set_paused(pid, true));
+        trial.pass(ms(1500));
+        trial.job.kill(2);
+        trial.job.habits.rest_after = Some(Round(0));
+        trial.pass(ms(1500));
+        let stores = Vec::from_iter(images(&trial).iter().map(Image::moved));
+        (0..2).filter(|_| has_lost_power).for_each(|pid| trial.job.kill(pid));
+        trial.job.agenda.rng.seed(0);
+        for (rank, store) in (0..).map(Rank).zip(stores) {
+            trial.job.start(rank, 1, Disk::of(store));
+            trial.job.lose_disk(rank, true);
+        }
+        trial.pass(ms(5000));
+        let seen = Vec::from_iter(
+            trial.job.processes[3..].iter().map(|it| (it.disk.image.saved.clone(), it.control_messages)),
+        );
+        (0..2).filter(|_| !has_lost_power).for_each(|pid| trial.job.set_paused(pid, false));
+        trial.pass(ms(5000));
+        let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.commit_state.outcome(round));
+        (seen, is_split(&Vec::from_iter(outcomes.map(|it| !matches!(it, Outcome::Failed(_))))))
+    };
+    let runs = (0..80).map(|nth| [true, false].map(|it| run(us(250 * nth), it)));
+    let splits = runs.filter(|[(after_loss, is_wrong), (beside_originals, has_split)]| {
+        assert!(after_loss == beside_originals && !is_wrong);
+        *has_split
+    });
+    assert!(splits.count() > 0);
+}
+
 #[test]
 fn a_sealed_detached_rank_is_found_again_though_the_sibling_that_spoke_for_it_is_gone() {
     for is_killed in [true, false] {

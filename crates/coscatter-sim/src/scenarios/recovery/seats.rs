@@ -142,3 +142,50 @@ fn leftovers_that_give_way_to_another_history_name_the_commit_that_it_lacks() {
     assert_eq!(trial.stop_of(members[0]), Some(Stop::Forked { ranks: vec![Rank(0)], round: Round(1) }));
     assert!(trial.newest().iter().all(|&pid| misses_nobody(&trial, pid)));
 }
+
+#[test]
+#[should_panic(expected = "the live job has been ousted")]
+fn known_issue_a_job_that_lacks_a_rank_gives_way_to_a_history_that_began_unheard() {
+    let (trial, members) = begin_beside_the_job(&[2]);
+    assert!(trial.stop_of(members[0]).is_none(), "the live job has been ousted");
+}
+
+/// All ranks start afresh at the seed, while all members but one are paused. Says whether those have their seats when they wake.
+fn start_at_the_seeds_during_a_pause(awake: usize) -> bool {
+    let mut trial = job(&[0, 1, 2], 0);
+    let stores = trial.power_off();
+    set_seeds(&mut trial, &[3]);
+    let members = trial.start_all_on(&stores);
+    // A real post needs a handshake, but a simulated one would wait for a paused seed.
+    let reserves = vec![crate::net::seed_address(awake)];
+    let name_reserves = |job: &mut Job| {
+        job.processes.iter_mut().flat_map(|it| &mut it.node).for_each(|it| it.set_contacts(reserves.clone()))
+    };
+    name_reserves(&mut trial.job);
+    join_all(&mut trial);
+    name_reserves(&mut trial.job);
+    trial.pass(ms(2000));
+    let others = || members.iter().filter(|&&it| it != members[awake]);
+    others().for_each(|&pid| trial.job.set_paused(pid, true));
+    for rank in 0..3 {
+        let pid = trial.start_afresh(rank, 3);
+        trial.job.processes[pid].node.as_mut().unwrap().await_heirs(ms(20_000));
+    }
+    trial.pass(ms(10_000));
+    assert!(trial.newest().iter().all(|&pid| trial.job.processes[pid].roster.is_none()), "{awake}");
+    others().for_each(|&pid| trial.job.set_paused(pid, false));
+    trial.pass(ms(15_000));
+    others().all(|&pid| misses_nobody(&trial, pid))
+}
+
+#[test]
+fn one_live_voter_of_a_job_that_has_left_its_seeds_keeps_a_new_history_from_beginning_there() {
+    let [goes_on, ..] = [0, 1, 2].map(start_at_the_seeds_during_a_pause);
+    assert!(goes_on);
+}
+
+#[test]
+#[should_panic(expected = "a paused member has lost its seat")]
+fn known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused() {
+    assert!((1..3).all(start_at_the_seeds_during_a_pause), "a paused member has lost its seat");
+}
