@@ -72,3 +72,9 @@ A preloaded library slept at random: for up to 300 ms as a process starts or exi
 One ran out of its 60 s once, at a load of 200: `many_threads_that_read_at_once_and_take_turns_at_scatters_stay_within_the_bound`, which takes 8 to 11 s without those sleeps, and then passed 20 of 20 times.
 
 The scripts of `worlds.rs` that restart a rank with no barrier need none. Only a killed rank restarts there, and its shell has waited for it. They passed 20 of 20 times under those sleeps.
+
+## Two launches of one test had the same id
+
+`the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last` hung once, at a load of about 150. Its log showed that the second launch's *first* run of rank 1 had been refused, for ranks of an earlier run.
+Both launches had one pretended job id, and the test does not wait for the first one's ranks to die. Rank 1's retry then rightly joined, and waited in its close for ranks that never call.
+Each launch now has its own id, as under Slurm. The assertions are the same.

@@ -669,8 +669,9 @@ fn the_default_store_of_a_launcher_that_would_delete_it_is_refused_with_nothing_
 
 #[test]
 fn the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last() {
-    let temporary = tempdir().unwrap();
     for (restarts, cause) in [(0, "has used this world's name"), (1, "earlier run")] {
+        // It names the launch, and the last launch's ranks may still be dying.
+        let temporary = tempdir().unwrap();
         let second = format!("COSCATTER_RESTARTS={restarts} END=close rank");
         let script = format!("{AS_UNDER_SRUN}; END=kill-rank-1 rank; {second}; echo over");
         let mut job = start_script("", temporary.path(), &script);
