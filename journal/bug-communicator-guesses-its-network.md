@@ -6,12 +6,12 @@
 
 **Cause.** Rank 0 counted all its open connections, and without any it went by speed.
 
-**Fix.** Only a connection counts that carries a rank's share during one further allgather, by the kernel's count of its bytes. If those connections show no single network, and several may reach all machines, the join is refused on all ranks, and asks for `COSCATTER_INTERFACE`.
+**Fix.** Only a connection counts that carries a rank's share during a further allgather, by the kernel's count of its bytes. If those connections show no single network, and several may reach all machines, the join is refused on all ranks, and asks for `COSCATTER_INTERFACE`.
 
 **Tests.** `test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one`, `test_the_connections_of_a_rendezvous_do_not_outvote_those_of_the_communicator`. A pair of sockets stands in for RDMA, and plain connections for the rendezvous.
 
 **What failed.** Counting the bytes that arrive: a quick peer's come before the count begins. Those that the process writes and reads count.
 
-**Cost.** One more allgather, and one setting on most clusters with a fabric.
+**Cost.** Two more allgathers, and one setting on most clusters with a fabric.
 
 **What it can't see.** With RDMA, another thread's TCP traffic with a machine of the job passes for the allgather's, if it comes during that call.

@@ -6,9 +6,9 @@
 
 **Cause.** A world's default name has the arguments and no variables, and [the count of runs](bug-first-join-of-unnamed-cases.md) can't see one that never began.
 
-**Fix.** Ranks begin a world without a name only if their scripts have set the same variables for the program. Those that place a rank do not count (`launchers/ambient.rs`). Ranks that differ warn at once, say what to set, and wait out the join, since either may be ahead.
+**Fix.** Ranks begin a world without a name only if they agree in each variable that some rank's script has changed. Those that place a rank do not count (`launchers/ambient.rs`). Ranks that differ warn at once, say what to set, and wait out the join, since either may be ahead.
 
-Ranks whose variables are all equal join too. Without that, a script that used `exec` on only some ranks kept them apart.
+[One digest of those changes failed](bug-scripts-changes-compared-whole.md). What a script sets before an `exec` can't be seen.
 
 A running world does not compare them: a script may set others for a restart, and that must go on.
 

@@ -8,7 +8,7 @@ import sys
 import pytest
 from machines import Machines
 from test_launchers import on_own_loopback, on_slurm, torchrun
-from tools import launch, need, run
+from tools import PROGRAMS, launch, need, run
 
 CASE = """
 import os, sys, coscatter
@@ -45,10 +45,12 @@ def sums(said):
     return [(int(case), int(total)) for case, total in re.findall(r"case (\d+) has (\d+)\.", said)]
 
 
-def first_verdict(text, store):
+def first_verdict(text, store, *before):
     """The first sum of two ranks, or their first warning that they wait for each other."""
     pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    with subprocess.Popen(["coscatter", "run", "-n2", *script(text, store)], text=True, **pipes) as job:
+    with subprocess.Popen(
+        ["coscatter", "run", "-n2", *before, *script(text, store)], text=True, **pipes
+    ) as job:
         verdict = next(line for line in job.stdout if sums(line) or "another world" in line)
         job.terminate()
     return verdict
@@ -184,7 +186,13 @@ def test_a_replacement_that_names_the_job_may_run_in_another_folder(tmp_path):
         job.enter = ["env", "--chdir=/", f"COSCATTER_KEY_FILE={tmp_path}/key"]
         job.kill("m0")
         job.launch("new", "--first-rank=0", ranks=1)
-        job.launch("new", "--first-rank=0", job.way_in("new"), ranks=1)
+        job.launch("new", "--first-rank=0", way_in := job.way_in("new"), ranks=1)
+        job.goes_on()
+        job.kill("new", "m1", "m2")
+        job.launch("new", "--first-rank=0", way_in, ranks=1)
+        job.enter = []
+        job.boot(1)
+        job.boot(2)
         job.finish()
 
 
@@ -416,3 +424,31 @@ def test_a_wrapper_may_place_each_rank_and_in_a_named_world_set_anything(tmp_pat
 def test_ranks_with_the_same_variables_meet_though_only_one_script_executes_the_program(tmp_path):
     text = '[ $COSCATTER_RANK = 0 ] || VALUE=1 exec "$0" -c "$CASE"; case_ 1'
     assert sums(launch(2, *script(text, tmp_path))) == [(1, 2)]
+
+
+def test_ranks_meet_though_one_had_the_wrappers_variable_before(tmp_path):
+    machine = "sh", "-c", '[ $COSCATTER_RANK = 1 ] || export VALUE=1 SESSION=login; exec "$@"', "-"
+    assert sums(first_verdict("case_ 1", tmp_path, *machine)) == [(1, 2)]
+
+
+def test_a_variable_that_a_script_unsets_tells_its_cases_apart(tmp_path):
+    text = "[ $COSCATTER_RANK = 0 ] || unset FINE; case_ 1"
+    assert "have set other variables" in first_verdict(text, tmp_path, "env", "FINE=1")
+
+
+def test_the_notes_of_a_run_do_not_follow_from_its_command_and_variables(tmp_path):
+    command = script(
+        "DIES=1 case_ 1; ls /dev/shm/coscatter-id-*-$(stat -Lc%i /proc/self/ns/pid)-$$-runs-*", tmp_path
+    )
+    first, second = ({line[-16:] for line in launch(1, *command).splitlines()} for _ in range(2))
+    assert (len(first), len(first & second)) == (4, 1), "only the count of all runs, which has no variables"
+
+
+def test_a_spare_serves_ranks_that_were_started_by_hand(tmp_path):
+    with Machines(tmp_path) as job:
+        job.sizes, job.store = [1, 1, 1], "{}"
+        for rank in range(3):
+            settings = f"COSCATTER_RANK={rank}", "COSCATTER_SIZE=3", f"COSCATTER_STORE=m{rank}"
+            job.spawn(f"m{rank}", "env", *settings, sys.executable, PROGRAMS / "mover.py")
+        job.goes_on()
+        job.spare("other", ranks=1)

@@ -127,3 +127,32 @@ def test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one():
     text = re.sub("link = .*", fabric, COMMUNICATOR).replace("other = subprocess.Popen(line,", ends)
     assert len(re.findall("COSCATTER_INTERFACE.*`fastest`", introduce(text, "", succeeds=False))) == 2
     assert networks_of_communicator(text, "vpn") == {"0"}
+
+
+# The first machine has two ranks, and only the second has a connection through the tunnel.
+RELAYED = """library = ctypes.CDLL(sys.argv[2])
+    near, far = socket.socketpair()
+    rank = 2 if rank else int(bool(os.fork()))
+    rank or link.close()
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 3, ctypes.c_size_t)
+    def allgather(_, mine, all, size):
+        mine = ctypes.string_at(mine, size)
+        if rank == 1:
+            whole = far.recv(size, socket.MSG_WAITALL) + mine + link.recv(size, socket.MSG_WAITALL)
+            far.sendall(whole), link.sendall(whole)
+        else:
+            relay = link if rank else near
+            relay.sendall(mine)
+            whole = relay.recv(3 * size, socket.MSG_WAITALL)
+        ctypes.memmove(all, whole, 3 * size)
+        return 0
+    world = ctypes.c_void_p()
+    assert library.coscatter_join_allgather(None, rank, 3, allgather, None, ctypes.byref(world)) == 0
+    sh("ss -Hltn >&2")
+    assert library.coscatter_close(world) == 0
+"""
+
+
+def test_a_rank_0_that_only_talks_to_its_own_machine_follows_the_connections_of_that():
+    assert networks_of_communicator(COMMUNICATOR.partition("@ctypes")[0] + RELAYED, "") == {"0"}

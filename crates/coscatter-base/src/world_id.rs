@@ -2,11 +2,12 @@
 
 use crate::EpochId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Only processes with equal ids join each other. A restarted rank has the id of its predecessor.
 ///
 /// A process that was started by hand knows only the name, and takes the rest from the first rank that it meets.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorldId {
     /// A digest of the whole list of seeds. Another job with the same key can have one of them too.
     pub seeds: Option<u64>,
@@ -23,7 +24,7 @@ pub struct WorldId {
 }
 
 /// Whether a process takes its world to have begun.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorldStage {
     /// It has a name, or no launcher.
     #[default]
@@ -32,13 +33,35 @@ pub enum WorldStage {
     Beginning {
         /// How often the script has run this command before.
         earlier_runs: Option<u8>,
-        /// Digests of the variables that it has set, and of all. One must agree: after an `exec` the first shows none.
-        variables: [u64; 2],
+        /// What it has given the program.
+        variables: Box<CaseVariables>,
     },
     /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
     Replacing(EpochId),
     /// It has begun, or has met a process that has, with this history.
     Running(EpochId),
+}
+
+/// A process's variables, each as a short digest of its name and its value.
+///
+/// Machines differ in many, so only those count that some rank's script has changed. Another's may have had no need to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaseVariables {
+    kept: BTreeSet<[u8; 3]>,
+    added: BTreeSet<[u8; 3]>,
+    removed: BTreeSet<[u8; 3]>,
+}
+
+impl CaseVariables {
+    /// From those that the launcher has `given` the rank, and those that the process has.
+    pub fn new(given: &BTreeSet<[u8; 3]>, own: &BTreeSet<[u8; 3]>) -> CaseVariables {
+        CaseVariables { kept: own & given, added: own - given, removed: given - own }
+    }
+
+    fn is_met_by(&self, other: &CaseVariables) -> bool {
+        let has = |variable| other.kept.contains(variable) || other.added.contains(variable);
+        self.added.iter().all(has) && !self.removed.iter().any(has)
+    }
 }
 
 /// How another process's world differs from ours.
@@ -71,7 +94,7 @@ impl WorldId {
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
             }
-            _ => self.stage.compare(other.stage),
+            _ => self.stage.compare(&other.stage),
         }
     }
 
@@ -86,7 +109,7 @@ impl WorldId {
             (self.allocation, self.folder) = (other.allocation, other.folder);
         }
         if matches!(other.stage, WorldStage::Running(_)) && !matches!(self.stage, WorldStage::Replacing(_)) {
-            self.stage = other.stage;
+            self.stage = other.stage.clone();
         }
         (self.seeds, self.launch) = (self.seeds.or(other.seeds), self.launch.or(other.launch));
         (self.allocation, self.folder) = (self.allocation.or(other.allocation), self.folder.or(other.folder));
@@ -94,7 +117,7 @@ impl WorldId {
 }
 
 impl WorldStage {
-    fn compare(self, other: WorldStage) -> Option<OtherId> {
+    fn compare(&self, other: &WorldStage) -> Option<OtherId> {
         use WorldStage::Beginning;
         match (self, other) {
             (Beginning { earlier_runs: Some(ours), .. }, Beginning { earlier_runs: Some(its), .. })
@@ -103,7 +126,7 @@ impl WorldStage {
                 Some(OtherId::Run)
             }
             (Beginning { variables: ours, .. }, Beginning { variables: its, .. })
-                if ours[0] != its[0] && ours[1] != its[1] =>
+                if !(ours.is_met_by(its) && its.is_met_by(ours)) =>
             {
                 Some(OtherId::Variables)
             }

@@ -48,7 +48,7 @@ impl Machine {
         self.addresses.iter().any(|it| it.is_on_link(ip))
     }
 
-    fn shares_loopback(&self, other: &Machine) -> bool {
+    pub fn shares_loopback(&self, other: &Machine) -> bool {
         self.loopback.is_some() && self.loopback == other.loopback
     }
 }
@@ -74,6 +74,18 @@ pub(super) fn fastest(machines: &[Machine]) -> Result<IpAddr> {
     })
 }
 
+fn may_be_on_link(other: &Machine, own: &Interface) -> bool {
+    other.is_on_link(own.ip) || other.is_cut_short()
+}
+
+/// Whether a connection of the first machine leads to another, on a network that reaches all.
+pub(super) fn reaches_all(machines: &[Machine], Connection { own, peer }: &Connection) -> bool {
+    let (others, is_routed) = (others(machines), !own.is_on_link(*peer));
+    // MPI has met only a few ranks, perhaps on a network that the rest lack.
+    others.iter().any(|other| other.has(*peer) || (other.is_cut_short() && !is_routed))
+        && (is_routed || others.iter().all(|other| may_be_on_link(other, own)))
+}
+
 /// The address for the seed, on the first machine, if the user has named none. It is in the one network of the `carriers`,
 /// or else in the only one that may reach all. Of several, any may be the protected one, so none is taken.
 pub(super) fn seed(machines: &[Machine], carriers: &[Connection]) -> Result<IpAddr> {
@@ -81,14 +93,8 @@ pub(super) fn seed(machines: &[Machine], carriers: &[Connection]) -> Result<IpAd
     if others.is_empty() {
         return fastest(machines);
     }
-    let may_be_on_link = |other: &Machine, own: &Interface| other.is_on_link(own.ip) || other.is_cut_short();
-    let reaches_all = |Connection { own, peer }: &&Connection| {
-        let is_routed = !own.is_on_link(*peer);
-        // MPI has met only a few ranks, perhaps on a network that the rest lack.
-        others.iter().any(|other| other.has(*peer) || (other.is_cut_short() && !is_routed))
-            && (is_routed || others.iter().all(|other| may_be_on_link(other, own)))
-    };
-    let mut candidates = Vec::from_iter(carriers.iter().filter(reaches_all).map(|it| it.own));
+    let mut candidates =
+        Vec::from_iter(carriers.iter().filter(|it| reaches_all(machines, it)).map(|it| it.own));
     if candidates.is_empty() {
         let may_be_routed = |other: &Machine| other.addresses.iter().any(|it| !first.is_on_link(it.ip));
         let may_reach_all = |own: &&Interface| {

@@ -6,11 +6,15 @@ use crate::bootstrap::interfaces;
 use crate::error::Result;
 use coscatter_base::networks::Interface;
 use rustix::net::{SocketAddrAny, getpeername, getsockname};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::BorrowedFd;
 
-#[derive(Clone, Copy)]
+/// So many fit an allgather.
+const MOST_CARRIERS: usize = 8;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Connection {
     pub own: Interface,
     pub peer: IpAddr,
@@ -31,8 +35,12 @@ impl Traffic {
         Traffic(std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten().filter_map(read).collect())
     }
 
-    /// The connections to other machines that have since carried at least `bytes`.
-    pub fn carriers_since(&self, bytes: usize) -> Result<Vec<Connection>> {
+    /// The connections to other machines that have since carried at least `bytes`: one from each address, of those that `count`.
+    pub fn carriers_since(
+        &self,
+        bytes: usize,
+        count: impl Fn(&Connection) -> bool,
+    ) -> Result<Vec<Connection>> {
         let (now, all) = (Traffic::now(), interfaces::outward()?);
         let here = |ip| all.iter().find(|it| it.ip == ip).copied();
         let carriers = now.0.into_iter().filter_map(|(ends, total)| {
@@ -40,6 +48,7 @@ impl Traffic {
             let [own, peer] = ends.map(|it| it.ip().to_canonical());
             (more >= bytes as u64 && here(peer).is_none()).then_some(Connection { own: here(own)?, peer })
         });
-        Ok(carriers.collect())
+        let by_address = BTreeMap::from_iter(carriers.filter(count).map(|it| (it.own.ip, it)));
+        Ok(by_address.into_values().take(MOST_CARRIERS).collect())
     }
 }

@@ -1,7 +1,8 @@
 //! Joining ranks that can already talk, as those of an MPI communicator can.
 //!
-//! Three allgathers replace the seeds and the key. In the first, the ranks show their addresses. The second shows rank 0
-//! which network they take. In the third, it names a seed there. The first and the last also carry the `agreement` on a fresh secret.
+//! Four allgathers replace the seeds and the key. In the first, the ranks show their addresses. Those on rank 0's
+//! machine watch which network the second takes, and say so in the third. In the last, rank 0 names a seed there.
+//! The first and the last also carry the `agreement` on a fresh secret.
 
 mod addresses;
 mod agreement;
@@ -84,12 +85,18 @@ impl Config {
         (config.is_introduced, config.unknown_place) = (true, None);
 
         // The first allgather would not do: it lasts until the slowest rank has come, while other connections carry anything.
-        let traffic = (rank == 0 && config.interface.is_none()).then(connections::Traffic::now);
+        let traffic = ((rank == 0 || machines[rank].shares_loopback(&machines[0]))
+            && config.interface.is_none())
+        .then(connections::Traffic::now);
         let tasks = group.share(Ok(config.enclosing.tasks.clone()))?;
+        let carriers = traffic.map_or(Ok(Vec::new()), |before| {
+            before.carriers_since(SLOT_BYTES, |it| addresses::reaches_all(&machines, it))
+        });
+        let carriers = group.share(carriers)?.concat();
         let reserved = (rank == 0).then(|| {
-            let ip = match traffic {
-                Some(before) => addresses::seed(&machines, &before.carriers_since(SLOT_BYTES)?),
-                None => addresses::fastest(&machines),
+            let ip = match config.interface {
+                None => addresses::seed(&machines, &carriers),
+                Some(_) => addresses::fastest(&machines),
             };
             reserve(ip?, config.ports.clone())
         });
@@ -183,7 +190,7 @@ mod tests {
     fn ranks_agree_on_a_new_key_that_follows_from_no_run_of_bytes_that_they_sent() {
         let mut known = Vec::new();
         for size in [1, 2, 3, 7] {
-            let (sent, barrier) = (Mutex::new(vec![0; 3 * size * SLOT_BYTES]), Barrier::new(size));
+            let (sent, barrier) = (Mutex::new(vec![0; 4 * size * SLOT_BYTES]), Barrier::new(size));
             let introduce = |rank: usize| {
                 let mut start = 0;
                 let allgather = |mine: &[u8], all: &mut [u8]| {

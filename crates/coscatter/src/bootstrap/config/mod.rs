@@ -290,6 +290,18 @@ impl Config {
         Some(text.split(',').map(str::trim).collect())
     }
 
+    /// Those of `coscatter run`, or under any other launcher or none those of this process.
+    #[inline(never)] // The caller's stack may be small.
+    pub(crate) fn launch_traits(&self) -> LaunchTraits {
+        match self.start.as_ref().filter(|it| it.place.is_some()) {
+            Some(start) => start.marks.traits.clone(),
+            None => {
+                let store = self.store.as_ref().and_then(|it| std::path::absolute(it).ok());
+                NamedTraits::here(store.as_deref()).digests()
+            }
+        }
+    }
+
     /// No other world can have the key of one that joins from a communicator.
     pub(crate) fn forget_launcher(&mut self) {
         (self.launch, self.start, self.not_alone) = (None, None, None);

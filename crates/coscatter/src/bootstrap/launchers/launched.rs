@@ -16,8 +16,6 @@ pub(crate) struct Launched {
     pub rank: usize,
     /// The launcher's id for the job.
     pub id: String,
-    /// See [`Script::variables`].
-    pub variables: Vec<[String; 2]>,
     is_alone: bool,
 }
 
@@ -28,15 +26,8 @@ impl Launched {
         LAUNCHERS.iter().find_map(|it| (it.read)(&variables))?;
         let Innermost { launcher, claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
         let script = Script::find(launcher.name);
-        let variables = script.as_ref().map(Script::variables).unwrap_or_default();
         let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid);
-        Some(Launched {
-            pid,
-            variables,
-            rank: claim.rank.number().ok()?,
-            is_alone: claim.is_alone(),
-            id: claim.id,
-        })
+        Some(Launched { pid, rank: claim.rank.number().ok()?, is_alone: claim.is_alone(), id: claim.id })
     }
 }
 

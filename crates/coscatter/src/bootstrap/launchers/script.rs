@@ -30,12 +30,9 @@ impl Script {
         ancestors.take_while(|it| place(&it.environment).as_ref() == Some(&ours)).last()
     }
 
-    /// The variables that it has set for this process, and that may tell its cases apart.
-    pub fn variables(&self) -> Vec<[String; 2]> {
-        variables_of_case()
-            .into_iter()
-            .filter(|[name, value]| self.environment.get(name) != Some(value))
-            .collect()
+    /// The variables that it was given, and that may tell its cases apart.
+    pub fn variables_of_case(&self) -> Vec<[String; 2]> {
+        self.environment.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
     }
 
     /// The working folder and the store, as far as the script has changed them for this process.

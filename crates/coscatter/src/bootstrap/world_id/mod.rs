@@ -16,7 +16,7 @@ use crate::bootstrap::launchers::{
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::{Applicant, Attempt};
-use coscatter_base::{WorldId, WorldStage};
+use coscatter_base::{CaseVariables, WorldId, WorldStage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt::Debug;
@@ -88,8 +88,7 @@ impl Joining {
             None if config.world.is_some() => WorldStage::Unknown,
             None => WorldStage::Beginning {
                 earlier_runs: runs::earlier(config).map(|it| it.all),
-                variables: [script.as_ref().map(Script::variables).unwrap_or_default(), variables_of_case()]
-                    .map(|it| keyed(&it)),
+                variables: case_variables(key, script.as_ref()),
             },
         };
         id.launch = start.name.as_ref().map(|it| keyed(it));
@@ -115,6 +114,14 @@ impl Joining {
     pub fn folder(&self) -> String {
         format!("world-{:016x}-{}", self.in_store.0, self.in_store.1)
     }
+}
+
+#[inline(never)] // As for `Joining::begin`.
+fn case_variables(key: &crate::Key, script: Option<&Script>) -> Box<CaseVariables> {
+    let digest = |it: &[String; 2]| *keyed(key, it).to_le_bytes().first_chunk().expect("it has 8 bytes");
+    let given = script.map_or_else(variables_of_case, Script::variables_of_case);
+    let [given, own] = [given, variables_of_case()].map(|it| it.iter().map(digest).collect());
+    Box::new(CaseVariables::new(&given, &own))
 }
 
 fn applicant(config: &Config, name: u64) -> Applicant {

@@ -2,7 +2,7 @@
 //! no id, so only this count shows that the rank's next case is not the one that the others wait for.
 
 use crate::bootstrap::config::Config;
-use crate::bootstrap::launchers::{Launched, started_at};
+use crate::bootstrap::launchers::{Launched, started_at, variables_of_case};
 use crate::os::notes::Notes;
 use std::env;
 use std::ffi::OsStr;
@@ -52,7 +52,7 @@ fn count() -> Option<Run> {
     if env::var_os("COSCATTER_WORLD").is_some_and(|it| !it.is_empty()) {
         return None;
     }
-    let Launched { pid, rank, id, variables, .. } = Launched::innermost()?;
+    let Launched { pid, rank, id, .. } = Launched::innermost()?;
     let notes = Notes::of(&pid, &format!("runs-{}", started_at(&pid)?));
     if notes.count() >= MOST_NOTES {
         return None;
@@ -62,7 +62,9 @@ fn count() -> Option<Run> {
     let command = (super::usual(super::command(words)), env::current_dir().ok(), SETTINGS.map(env::var_os));
     let command = super::digest((command, rank, id));
     let restarts = env::var("COSCATTER_RESTARTS").ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0_u32);
-    let variables = super::digest(variables);
+    // All users see the notes' names, and must not be able to try out guesses at a variable. These they cannot read.
+    let salt = ["auxv", "environ"].map(|file| std::fs::read(format!("/proc/{pid}/{file}")).ok());
+    let variables = super::digest((salt, variables_of_case()));
     let [all, alike] = [None, Some(variables)].map(|it| add_run(&notes, &pid, (command, it), restarts));
     Some(Run { earlier: Earlier { all: all?, alike: (variables, alike?) }, rank, restarts })
 }

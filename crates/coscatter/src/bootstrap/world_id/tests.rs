@@ -66,7 +66,7 @@ fn the_worlds_name_goes_before_the_jobs_and_the_command() {
 fn a_join_from_a_communicator_has_no_id() {
     let mut config = config();
     config.is_introduced = true;
-    assert_eq!([id(&config), id(&config)], [WorldId::default(); 2]);
+    assert_eq!([id(&config), id(&config)], [WorldId::default(), WorldId::default()]);
 }
 
 #[test]

@@ -74,7 +74,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let opened =
         is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds)).transpose()?;
     let observer = boxed(|| Observer::new(config, &key))?;
-    let traits = config.start.as_ref().map(|it| it.marks.traits.keyed(&key)).unwrap_or_default();
+    let traits = config.launch_traits().keyed(&key);
     let mut net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
     net.launch_traits = traits;
     set_going(config, settings, joining, Parts { opened, observer, net, subscriber, clock, wall_clock })
@@ -112,12 +112,15 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             Default::default(),
         )
     };
-    let Joining { id: world, is_one_of_several, command, .. } = *joining;
+    let Joining { is_one_of_several, command, .. } = *joining;
     // A default store is started again only by the command that its launcher has printed.
     let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
-    // A replacement that has joined before goes on with the command that it inherited then.
+    // A replacement that has joined before goes on with the command that it inherited then, at the job's site.
     let is_replacement = config.start.as_ref().is_some_and(|it| it.marks.job.is_some());
-    let command = command.filter(|_| !(has_history && is_replacement));
+    let (mut world, mut command) = (joining.id.clone(), command);
+    if has_history && is_replacement {
+        (world.allocation, world.folder, command) = (None, None, None);
+    }
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
