@@ -415,7 +415,12 @@ def test_known_issue_ranks_meet_that_change_folder_with_a_wrapper_on_only_some(t
 
 
 @pytest.mark.parametrize(
-    "wrapper", ["CUDA_VISIBLE_DEVICES=$COSCATTER_RANK", "COSCATTER_WORLD=one SEED=$COSCATTER_RANK"]
+    "wrapper",
+    [
+        "CUDA_VISIBLE_DEVICES=$COSCATTER_RANK",
+        "PERF_BUILDID_DIR=$$ PREFIX=$$ DEBUGINFOD_URLS=$$",
+        "COSCATTER_WORLD=one SEED=$COSCATTER_RANK",
+    ],
 )
 def test_a_wrapper_may_place_each_rank_and_in_a_named_world_set_anything(tmp_path, wrapper):
     assert sums(launch(2, *script(f"export {wrapper}; case_ 1", tmp_path))) == [(1, 2)]
@@ -452,3 +457,20 @@ def test_a_spare_serves_ranks_that_were_started_by_hand(tmp_path):
             job.spawn(f"m{rank}", "env", *settings, sys.executable, PROGRAMS / "mover.py")
         job.goes_on()
         job.spare("other", ranks=1)
+
+
+def test_the_id_of_an_earlier_job_waives_nothing(tmp_path):
+    options = "--nodes=1", "--node=0", "--replace=1234"
+    assert "have set other variables" in first_verdict("case_ 1$COSCATTER_RANK", tmp_path, *options)
+
+
+def test_a_users_own_error_file_does_not_make_two_launches_one(tmp_path):
+    rank = "env", "RANK=0", "WORLD_SIZE=2", "MASTER_ADDR=localhost", "TORCHELASTIC_ERROR_FILE=errors.json"
+    command = script("COSCATTER_RANK=0 COSCATTER_SIZE=1 case_ 1", tmp_path)
+    assert sums(run(*rank, *command) + run(*rank, *command)) == [(1, 1)] * 2
+
+
+@pytest.mark.xfail(reason="an exec hides what a script has set", raises=AssertionError)
+def test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path):
+    text = '[ $COSCATTER_RANK = 1 ] || case_ 1; VALUE=10 exec "$0" -c "$CASE"'
+    assert "have set other variables" in first_verdict(text, tmp_path, "env", "VALUE=1")

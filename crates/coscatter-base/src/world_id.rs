@@ -21,6 +21,8 @@ pub struct WorldId {
     pub folder: Option<u64>,
     /// What else counts depends on whether the world has begun.
     pub stage: WorldStage,
+    /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
+    pub replaces: Option<EpochId>,
 }
 
 /// Whether a process takes its world to have begun.
@@ -36,8 +38,6 @@ pub enum WorldStage {
         /// What it has given the program.
         variables: Box<CaseVariables>,
     },
-    /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
-    Replacing(EpochId),
     /// It has begun, or has met a process that has, with this history.
     Running(EpochId),
 }
@@ -90,7 +90,9 @@ impl WorldId {
             _ if differ(self.launch, other.launch) => Some(OtherId::Launch),
             _ if self.name != other.name => Some(OtherId::Name),
             _ if self.replaces_in(other) || other.replaces_in(self) => None,
-            _ if matches!(self.stage, WorldStage::Replacing(_)) && self.stage == other.stage => None,
+            _ if self.replaces.is_some() && self.replaces == other.replaces => {
+                self.stage.compare(&other.stage)
+            }
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
             }
@@ -100,7 +102,7 @@ impl WorldId {
 
     /// Whether `other` is of the running job that the user has named to this process.
     pub fn replaces_in(&self, other: &WorldId) -> bool {
-        matches!(self.stage, WorldStage::Replacing(job) if other.stage == WorldStage::Running(job))
+        self.replaces.is_some_and(|job| other.stage == WorldStage::Running(job))
     }
 
     /// Takes the parts that it lacks from the id of a process that it may join.
@@ -108,7 +110,7 @@ impl WorldId {
         if self.replaces_in(other) {
             (self.allocation, self.folder) = (other.allocation, other.folder);
         }
-        if matches!(other.stage, WorldStage::Running(_)) && !matches!(self.stage, WorldStage::Replacing(_)) {
+        if matches!(other.stage, WorldStage::Running(_)) {
             self.stage = other.stage.clone();
         }
         (self.seeds, self.launch) = (self.seeds.or(other.seeds), self.launch.or(other.launch));
@@ -209,7 +211,8 @@ mod tests {
     #[test]
     fn a_replacement_that_has_taken_the_jobs_site_admits_another_that_has_not_yet() {
         let id = |folder, stage| WorldId { folder: Some(folder), stage, ..WorldId::default() };
-        let [mut first, second, stale] = [7, 7, 8].map(|job| id(2, WorldStage::Replacing(EpochId(job))));
+        let [mut first, second, stale] =
+            [7, 7, 8].map(|job| WorldId { replaces: Some(EpochId(job)), ..id(2, WorldStage::Unknown) });
         first.complete_from(&id(1, WorldStage::Running(EpochId(7))));
         assert_eq!([first.compare(&second), first.compare(&stale)], [None, Some(OtherId::Site)]);
     }

@@ -30,13 +30,13 @@ impl World {
     pub fn begin(&mut self, history: EpochId) {
         // A world that needs no id sends none.
         if self.id != WorldId::default() {
-            self.id.stage = WorldStage::Running(history);
+            (self.id.stage, self.id.replaces) = (WorldStage::Running(history), None);
         }
     }
 
     /// Whether the job that it has met is the one that the user has named.
     pub fn is_declared(&self) -> bool {
-        self.met_job.is_some_and(|job| self.id.stage == WorldStage::Replacing(job))
+        self.met_job.is_some() && self.met_job == self.id.replaces
     }
 
     /// Adds to a refusal by that job how to join it all the same.

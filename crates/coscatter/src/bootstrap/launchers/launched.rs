@@ -50,13 +50,16 @@ pub(crate) fn launched_process() -> Option<String> {
 /// A process that its script has left in the background has no other tie to it.
 pub(crate) fn start_id() -> Option<String> {
     let variables = std::env::vars_os().collect();
-    let Innermost { claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
+    let Innermost { launcher, claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
     let id = match claim.rank.name {
         "PMI_RANK" => {
             let socket = std::fs::read_link(format!("/proc/self/fd/{}", variables.get("PMI_FD")?)).ok()?;
             socket.to_str().filter(|it| it.starts_with("socket:"))?.to_owned()
         }
-        "RANK" => variables.get("TORCHELASTIC_ERROR_FILE").filter(|it| it.ends_with(".json"))?.to_owned(),
+        "RANK" => variables
+            .get("TORCHELASTIC_ERROR_FILE")
+            .filter(|it| launcher.name == "torchrun" && it.ends_with(".json"))?
+            .to_owned(),
         _ if claim.id.is_empty() => return None,
         _ => claim.id + &variables.any(&["PMIX_SERVER_URI2"]),
     };

@@ -83,14 +83,12 @@ impl Joining {
             );
             return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
-        id.stage = match start.marks.job {
-            Some(job) => WorldStage::Replacing(job),
-            None if config.world.is_some() => WorldStage::Unknown,
-            None => WorldStage::Beginning {
-                earlier_runs: runs::earlier(config).map(|it| it.all),
-                variables: case_variables(key, script.as_ref()),
-            },
-        };
+        id.replaces = start.marks.job;
+        if config.world.is_none() {
+            let earlier_runs = runs::earlier(config).map(|it| it.all);
+            id.stage =
+                WorldStage::Beginning { earlier_runs, variables: case_variables(key, script.as_ref()) };
+        }
         id.launch = start.name.as_ref().map(|it| keyed(it));
         id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
             Some(written) => Some(keyed(&written)),
