@@ -25,6 +25,6 @@ The new polls also kept a rebooted absorber from starting its share again, so th
 **Tests.** `two_hosts_with_most_voters_return_one_after_the_other`, `a_return_that_has_its_lease_gives_way_to_a_takeover_that_needs_its_voter_or_its_holder`,
 `a_host_is_taken_over_that_is_lost_just_as_a_return_shuts_out_a_voter` and `a_restarted_voter_gives_away_a_host_only_if_it_misses_that_host_too`.
 
-**Cost.** A move that gives way starts its program twice. The third case is slow: a restarted voter has forgotten its leases, so it votes only after the timeout plus 5 s, and no round fails meanwhile.
+**Cost.** A move that gives way starts its program twice. The third case [is slow](bug-late-takeover-in-a-move.md), and no round fails meanwhile.
 
 The case of two returns was repeated without its demand that both have a lease at once. The scenes of these three pages were not run on the old code: only the mix's seeds and the original cases were seen to fail.

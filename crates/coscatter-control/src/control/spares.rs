@@ -35,7 +35,7 @@ impl Control {
         }
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
-            self.vacancies.call_reserves(mail, coordinator, &mut self.directory);
+            self.vacancies.call_reserves(mail, (&self.settings, coordinator), &mut self.directory);
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);

@@ -60,6 +60,11 @@ impl Leases {
         self.0.values().filter(|it| !it.is_held()).map(|it| it.of.id).take(MAX_MOVES).collect()
     }
 
+    /// Whether such a move was to replace `rank`.
+    pub fn has_released(&self, rank: Rank) -> bool {
+        self.0.values().any(|it| !it.is_held() && it.of.ranks().any(|it| it == rank))
+    }
+
     pub fn release(&mut self, ids: &[u64]) {
         self.0.retain(|id, _| !ids.contains(id));
     }

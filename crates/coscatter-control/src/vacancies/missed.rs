@@ -3,7 +3,7 @@
 use super::poll::{Message, REPEAT_GAP};
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Host, Rank, Roster};
-use coscatter_channel::{Mail, PING_WAIT, Topic};
+use coscatter_channel::{Health, Mail, PING_WAIT, Topic};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -26,6 +26,12 @@ pub(super) fn lost_hosts(mail: &mut Mail, coordinator: &Coordinator, timeout: Du
     let (roster, missed) = (&coordinator.roster, missed_ranks(mail, coordinator));
     let hosts = BTreeSet::from_iter(missed.into_iter().map(|it| roster.topology().host(it)));
     hosts.into_iter().map(|it| vacant_ranks(mail, roster, it, timeout)).filter(|it| !it.is_empty()).collect()
+}
+
+/// Whether the machine of `rank` says that nobody listens at a port of the job. This rank dials only the one of its own rail.
+pub(super) fn has_closed_ports(mail: &Mail, roster: &Roster, rank: Rank) -> bool {
+    let members = roster.topology().members(roster.topology().host(rank));
+    members.iter().any(|&it| mail.channels.health(mail.now, it) == Health::Gone)
 }
 
 /// The ranks of `host` that do not answer, if none of the processes that it has on the `roster` does.

@@ -36,7 +36,7 @@ pub use seeds::reserve_seeds;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::codec::decode;
 use coscatter_base::{BlockId, Durability, Malformed, MemberInfo, Rank, Roster, Settings, Time};
-use coscatter_channel::{Mail, Topic};
+use coscatter_channel::{Mail, PING_WAIT, Topic};
 use drains::Drains;
 use holder::Holder;
 use leases::Leases;
@@ -270,7 +270,10 @@ impl Vacancies {
                 Succession::Done
             });
         }
-        let has_failed = is_given_up(mail, rank) && !self.leases.ranks(mail.now).contains(&rank);
+        // A taker ends the processes that it gives back.
+        let is_gone = is_given_up(mail, rank)
+            || (self.leases.has_released(rank) && mail.channels.fails_to_answer(mail.now, rank, PING_WAIT));
+        let has_failed = is_gone && !self.leases.ranks(mail.now).contains(&rank);
         let succession = if has_failed { Succession::Failed } else { Succession::Pending };
         coordinator.epoch_config.epoch.has_voter(mail.me).then_some(succession)
     }

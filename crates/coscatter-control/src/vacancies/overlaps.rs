@@ -7,12 +7,12 @@
 //! return can wait, so it gives way to the takeover of a host that is lost after that.
 
 use super::Vacancies;
-use super::missed::{lost_hosts, missed_ranks, vacant_ranks};
+use super::missed::{has_closed_ports, lost_hosts, missed_ranks, vacant_ranks};
 use super::offer::{Cause, Move};
 use super::poll::can_do_without;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Roster, Settings};
-use coscatter_channel::{Health, Mail};
+use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
 impl Vacancies {
@@ -56,7 +56,7 @@ impl Vacancies {
         {
             let is_dead = rank.index() < roster.topology().size()
                 && vacant_ranks(mail, roster, roster.topology().host(rank), settings.timeout).contains(&rank)
-                && mail.channels.health(mail.now, rank) == Health::Gone;
+                && has_closed_ports(mail, roster, rank);
             if is_dead {
                 self.stop_granting(id);
                 self.leases.give_back(id, taker);

@@ -32,6 +32,10 @@ pub(super) struct Petition {
     pub predecessors: Vec<MemberInfo>,
     /// The moves that their takers have given back. No offer reaches a reserve.
     pub released: Vec<u64>,
+    /// One of those had shut out the receiver's predecessor.
+    pub was_moved: bool,
+    /// The sender finds the ports of all the lost ranks' hosts closed.
+    pub has_closed_ports: bool,
 }
 
 /// Each begins with the move's id and the number of the poll.

@@ -3,10 +3,11 @@
 //! Those cannot join before the lost host is replaced, so the log has no leader until then. They are *reserves*, if they have
 //! their stores: the first voter that runs polls in the leader's place, and asks them for their votes by post.
 //!
-//! A reserve votes only for ranks that it has itself hailed in vain for a whole timeout. It has forgotten its predecessor's
-//! leases, so it does not vote before those have run out.
+//! A reserve votes only for ranks that it has itself hailed in vain: for a whole timeout, or for a second if their ports are
+//! closed. It has forgotten its predecessor's leases, so it does not vote before those have run out. That wait is needless
+//! if a move has shut out the predecessor: since that was granted, every lease has been renewed by a majority without it.
 
-use super::missed::{is_given_up, missed_ranks};
+use super::missed::{has_closed_ports, is_given_up, lost_hosts, missed_ranks};
 use super::offer::{Cause, Offer, Purpose};
 use super::poll::{Message, POLL_LIFE, Petition};
 use super::restarted::POST_GAP;
@@ -17,6 +18,9 @@ use coscatter_base::codec::encode;
 use coscatter_base::{Rank, Roster, Settings, Time};
 use coscatter_channel::Mail;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const CLOSED_PORT_WAIT: Duration = Duration::from_secs(1);
 
 /// Who can poll for leases, as one voter sees it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -35,6 +39,8 @@ pub(super) struct Reserves {
     pub poller: Poller,
     /// Without a leader: the ranks that have been given up, and have been started again on their stores.
     restarted: BTreeSet<Rank>,
+    /// Without a leader: the voters that a failed move was to replace.
+    moved: BTreeSet<Rank>,
     /// Who has last had a lease for a return, and until when the ranks that it shut out may be taken back.
     returning: Option<(u64, Time)>,
     post_at: Time,
@@ -77,7 +83,13 @@ impl Reserves {
 
 impl Vacancies {
     /// Finds out who can poll. A stand-in asks the reserves for the votes that its polls lack.
-    pub fn call_reserves(&mut self, mail: &Mail, coordinator: &Coordinator, directory: &mut Directory) {
+    pub fn call_reserves(
+        &mut self,
+        mail: &mut Mail,
+        (settings, coordinator): (&Settings, &Coordinator),
+        directory: &mut Directory,
+    ) {
+        let lost = lost_hosts(mail, coordinator, settings.timeout).concat();
         let (now, voters, reserves) = (mail.now, &coordinator.epoch_config.epoch.voters, &mut self.reserves);
         let successor = |rank: Rank| {
             let enrolled = mail.channels.roster().and_then(|it| it.member_infos().get(rank.index()));
@@ -87,16 +99,22 @@ impl Vacancies {
                 .filter(|&it| *it != coordinator.roster.member_infos()[rank.index()])
         };
         let runs = |&rank: &Rank| {
-            rank == mail.me || !(mail.channels.suspects().contains(&rank) || successor(rank).is_some())
+            rank == mail.me
+                || !(mail.channels.suspects().contains(&rank)
+                    || lost.contains(&rank)
+                    || successor(rank).is_some())
         };
         let running = Vec::from_iter(voters.iter().map(|it| it.0).filter(runs));
         if !coordinator.keeps_log()
             || 2 * running.len() > voters.len()
             || coordinator.leader().iter().any(runs)
         {
-            (reserves.poller, reserves.answered) = Default::default();
+            (reserves.poller, reserves.answered, reserves.moved) = Default::default();
             return;
         }
+        reserves
+            .moved
+            .extend(voters.iter().map(|it| it.0).filter(|it| !runs(it) && self.leases.has_released(*it)));
         let restarted = voters.iter().filter_map(|&(rank, _)| {
             successor(rank)
                 .filter(|it| it.store == coordinator.roster.member_infos()[rank.index()].store)
@@ -132,6 +150,11 @@ impl Vacancies {
                     voters: coordinator.roster.topology().voters(),
                     predecessors: poll.of.predecessors(&coordinator.roster),
                     released: self.leases.released(),
+                    was_moved: reserves.moved.contains(&reserve.rank),
+                    has_closed_ports: poll
+                        .of
+                        .ranks()
+                        .all(|it| has_closed_ports(mail, &coordinator.roster, it)),
                 };
                 directory.post_poll(reserve, encode(&(poll.of.id, poll.number, Message::Petition(petition))));
             }
@@ -143,7 +166,7 @@ impl Vacancies {
         &mut self,
         (now, settings): (Time, &Settings),
         directory: &mut Directory,
-        Petition { of, holders, is_renewal, voters, predecessors, released }: Petition,
+        Petition { of, holders, is_renewal, voters, predecessors, released, was_moved, has_closed_ports }: Petition,
     ) -> bool {
         self.leases.release(&released);
         let hailed = &mut self.reserves.hailed;
@@ -152,8 +175,9 @@ impl Vacancies {
             hailed.entry(old.rank).or_insert([now; 2])[1] = now;
             directory.post_poll(old, encode(&(0u64, 0u64, Message::Hail)));
         }
-        let is_missed = |rank| hailed.get(&rank).is_some_and(|&[first, _]| now >= first + settings.timeout);
-        now >= lease_time(settings)
+        let wait = if has_closed_ports { CLOSED_PORT_WAIT.min(settings.timeout) } else { settings.timeout };
+        let is_missed = |rank| hailed.get(&rank).is_some_and(|&[first, _]| now >= first + wait);
+        (was_moved || now >= lease_time(settings))
             && (is_renewal || of.ranks().all(is_missed))
             && self.leases.record([now, now + lease_time(settings)], (of, predecessors), &voters, &holders)
     }

@@ -46,9 +46,13 @@ impl Site {
     }
 }
 
+fn pairs(hosts: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..hosts * hosts).map(move |it| (it / hosts, it % hosts)).filter(|it| it.0 != it.1)
+}
+
 /// Runs `scene` for each host that moves, with the first of its ranks, and each other host.
 fn for_each_pair(kind: Kind, (hosts, ranks): (usize, u32), scene: impl Fn(&dyn Fn() -> Site, Rank, usize)) {
-    for (moved, lost) in (0..hosts * hosts).map(|it| (it / hosts, it % hosts)).filter(|it| it.0 != it.1) {
+    for (moved, lost) in pairs(hosts) {
         println!("{kind:?} of host {moved} of {hosts}, with {ranks} rank(s) each; host {lost} is lost");
         let start = || {
             let mut site = Site::of(hosts, ranks, 3);
@@ -99,4 +103,36 @@ fn a_drain_goes_on_if_a_disk_has_no_room_for_third_copies() {
     site.until("the drain", |site| site.machine_of(2) == Some(taker) && site.has_begun(Rank(2)));
     site.trial.job.processes[0].disk.health = Health::Sound;
     site.commit();
+}
+
+fn kill_each_host_as_each_other_is_drained(hosts: usize, ranks: u32, spares: usize) {
+    for (moved, lost) in pairs(hosts) {
+        let mut site = Site::with(hosts, ranks, 2, |it| Scenario { timeout: ms(20_000), ..it });
+        let (host, old) = (site.trial.job.scenario.host_name(moved), ranks as usize * moved);
+        site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+        site.launchers.iter_mut().for_each(|it| it.load_time = Some(ms(100)));
+        site.until("a lease", |site| site.launchers.iter().any(|it| it.grants > 0));
+        // It never saves its promise.
+        site.trial.job.processes[ranks as usize * lost].disk.stall = ms(2000);
+        let end = site.trial.now() + ms(500);
+        site.until("the successors", |site| site.trial.now() > end);
+        assert!(site.trial.job.newest(Rank(old as u32)) != old);
+        site.drain = None;
+        site.kill(lost);
+        let took = site.commit();
+        assert!(took < ms(6000), "{took:?} without host {lost} of {hosts}, as host {moved} was drained");
+    }
+}
+
+#[test]
+fn a_host_that_is_killed_as_a_drain_shuts_out_voters_is_taken_over_without_a_wait_for_the_timeout() {
+    for (hosts, ranks) in [(3, 1), (3, 2), (4, 1)] {
+        kill_each_host_as_each_other_is_drained(hosts, ranks, 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "was drained")]
+fn known_issue_absorbers_wait_for_the_timeout_if_a_host_is_killed_as_a_drain_shuts_out_voters() {
+    [3, 4].into_iter().for_each(|hosts| kill_each_host_as_each_other_is_drained(hosts, 2, 0));
 }
