@@ -7,17 +7,17 @@ Nothing was lost. But without the move the takeover would have gone ahead.
 
 **Cause.** A move gave up one of a block's two holders before it had another. The old store still had the block, but was no longer the epoch's.
 
-**Fix.** The leader's poll has a *deputy* on a third host fetch those blocks first (`vacancies/deputies.rs`, `blocks/third_copies.rs`). In the next epoch they are extra replicas, which takeovers and repairs already use.
-Rounds go on while a returning host loads its program, so the deputy fetches each new block too. At the roll call with the successors it casts no further yes, and answers only once it has all that has committed.
+**Fix.** The leader's poll appoints a *deputy* on a third host (`vacancies/deputies.rs`, `blocks/third_copies.rs`). At the roll call with the successors it casts no further yes, fetches those blocks, and answers only then.
+In the next epoch they are extra replicas, which takeovers and repairs already use. If the holder is lost before that, the move gives way, and the old ranks start again.
 
 | not chosen | why |
 |---|---|
 | The old launcher takes the ranks back. | Of three hosts, that leaves no quorum of the epoch's stores. |
 | The successor fetches before it shuts out its predecessor. | Channels go by rank, so it would need a second way to move blocks. |
+| The deputy fetches before the lease is granted. | It was built first, and [had four bugs](bug-third-copies-too-early.md). |
 | A return holds the job's calls, as a drain does. | A returning host whose program never joins would hold them for good. |
 
 **Tests.** `a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it` and its neighbours in `scenarios/recovery/leases/losses.rs`, and
 `test_a_host_is_taken_over_that_is_lost_before_the_ranks_of_a_drain_have_their_blocks`. `--fault-mix moves` no longer brings a lost host back.
 
-**Cost.** A drain or a return fetches the moved blocks twice, and rounds wait for both. A deputy needs room for one more rank's blocks. Without it, the move goes on as it used to, with a warning, and a round of that moment can fail as *disk*.
-A return can fail one more round as *unreachable*.
+**Cost.** A drain or a return to another store fetches the moved blocks twice, and rounds fail as *unreachable* during the first fetch. If the deputy lacks the room, or needs over half the join timeout, the move goes on as it used to.

@@ -318,7 +318,7 @@ impl Control {
 
     fn cast(&mut self, yes: Yes) {
         // The next epoch could begin before this rank has third copies of the round.
-        if self.is_needed_as_deputy() {
+        if self.vacancies.deputy.is_needed() {
             return;
         }
         let Some(coordinator) = self.serving() else { return };

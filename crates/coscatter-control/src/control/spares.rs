@@ -65,7 +65,7 @@ impl Control {
 
     /// Answers the membership check, unless it has only some of the ranks of a move, or this rank owes it third copies.
     pub(super) fn answer_roll(&mut self, now: Time) {
-        let owes_copies = self.is_needed_as_deputy()
+        let owes_copies = !self.deputy_for(now).is_empty()
             && self.coordinator.as_ref().is_some_and(|it| {
                 self.vacancies.deputy.has_copied < Some(it.commit_state.last_commit())
                     || self.last_yes == Some(it.round())
@@ -75,21 +75,17 @@ impl Control {
         self.out.extend((!attempt.awaits_spare).then_some(Output::ReportState));
     }
 
-    /// The owners of whose blocks this rank is to keep third copies, since a holder is about to move.
+    /// The owners of whose blocks this rank is to fetch third copies. It gives up before the successors' joins would.
     pub fn deputy_for(&mut self, now: Time) -> Vec<Rank> {
-        self.vacancies.deputy.owners(now)
-    }
-
-    /// It has all of those that it can keep, as of this commit.
-    pub fn note_third_copies(&mut self, last_commit: Round) {
-        self.vacancies.deputy.has_copied = Some(last_commit);
-    }
-
-    /// Whether the roll has been called with the successor of such a holder. The open round then fails, unless all have voted for it.
-    pub(super) fn is_needed_as_deputy(&self) -> bool {
         let rosters = self.coordinator.as_ref().filter(|it| !it.sealed).zip(self.attempt.as_ref());
-        rosters
-            .is_some_and(|(present, next)| self.vacancies.deputy.is_needed_by(&present.roster, &next.roster))
+        let rosters = rosters.map(|(present, next)| [&*present.roster, &*next.roster]);
+        let patience = self.vacancies.heirs.limit.max(self.settings.timeout);
+        self.vacancies.deputy.owners(now, rosters, patience)
+    }
+
+    /// Says as of which commit it has all of those that it can keep, if it does.
+    pub fn note_third_copies(&mut self, last_commit: Option<Round>) {
+        self.vacancies.deputy.has_copied = last_commit;
     }
 
     pub(super) fn vacancy_post(&mut self, mail: &mut Mail, is_settled: impl Fn(BlockId) -> bool) {

@@ -1,10 +1,11 @@
 //! A third copy of each block that a drain or a return takes a holder from, as when HDFS decommissions a node.
 //!
 //! A successor fetches its blocks only once an epoch has it. Until it has them, one host would have the job's only copies.
-//! So the leader's poll first has a *deputy* fetch them: a rank that stays, on another host. In the next epoch those are extra replicas.
+//! So the leader's poll appoints a *deputy*: a rank that stays, on another host. It fetches them once the roll is called with a
+//! successor on another store, and answers only then. In the next epoch they are extra replicas.
 //!
-//! Invariant: no epoch begins with the successors, beside the holder that stays, before the deputy has every block that has
-//! committed or can still commit, unless its disk lacks the room. So a move never adds to the hosts that the job cannot lose.
+//! Invariant: no epoch begins with that successor, beside the holder that stays, before the deputy has every block that has
+//! committed or can still commit, unless it lacks the room or the time. So a move adds no host that the job cannot lose.
 
 use super::missed::missed_ranks;
 use super::offer::{Cause, Move};
@@ -12,6 +13,7 @@ use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Roster, Round, Time};
 use coscatter_channel::Mail;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The deputies for a move, each with its owners. None is moved, or `leased` for another move. A holder that is away already gets none.
 pub(super) fn choose(
@@ -49,39 +51,56 @@ pub(super) fn choose(
     deputies
 }
 
+/// A deputy's office for one owner, and when that ends.
+#[derive(Clone, Copy)]
+enum Term {
+    Appointed(Time),
+    Fetching(Time),
+}
+
 /// This rank's part as a deputy in its epoch.
 #[derive(Default)]
 pub(crate) struct Deputy {
-    /// Until when it is one, for each owner.
-    terms: BTreeMap<Rank, Time>,
-    /// The last commit as of which it has had all their blocks.
+    terms: BTreeMap<Rank, Term>,
+    /// The last commit, if it has all the blocks that it is to fetch.
     pub has_copied: Option<Round>,
 }
 
 impl Deputy {
-    /// True once it has had the blocks of those `owners`. Rounds may have committed since.
-    pub(super) fn appoint(&mut self, owners: impl Iterator<Item = Rank>, until: Time) -> bool {
+    pub(super) fn appoint(&mut self, owners: impl Iterator<Item = Rank>, until: Time) {
         for owner in owners {
-            if self.terms.insert(owner, until).is_none() {
-                self.has_copied = None;
+            if let Term::Appointed(end) = self.terms.entry(owner).or_insert(Term::Appointed(until)) {
+                *end = until;
             }
         }
-        self.has_copied.is_some()
     }
 
-    pub fn owners(&mut self, now: Time) -> Vec<Rank> {
-        self.terms.retain(|_, until| now < *until);
-        self.terms.keys().copied().collect()
+    /// The owners whose blocks it is to fetch now, given the present roster and that of a roll call. It tries for its `patience`.
+    pub fn owners(&mut self, now: Time, rosters: Option<[&Roster; 2]>, patience: Duration) -> Vec<Rank> {
+        self.terms.retain(|&owner, term| {
+            match (*term, rosters.is_some_and(|it| is_left_to_one(owner, it))) {
+                (Term::Appointed(end), true) if now < end => {
+                    (*term, self.has_copied) = (Term::Fetching(now.saturating_add(patience)), None);
+                    true
+                }
+                (Term::Appointed(end), _) => now < end,
+                (Term::Fetching(_), is_needed) => is_needed,
+            }
+        });
+        let fetching = self.terms.iter().filter(|it| matches!(*it.1, Term::Fetching(end) if now < end));
+        fetching.map(|it| *it.0).collect()
     }
 
-    /// Whether the `next` roster would leave some of their blocks to one holder, from which this rank can still fetch.
-    pub fn is_needed_by(&self, present: &Roster, next: &Roster) -> bool {
-        self.terms.keys().any(|&owner| {
-            let holders = || {
-                let ranks = present.topology().holders(owner);
-                ranks.map(|it| [present, next].map(|roster| &roster.member_infos()[it.index()]))
-            };
-            holders().any(|[old, new]| old.store != new.store) && holders().any(|[old, new]| old == new)
-        })
+    /// Whether a roll call has replaced such a holder. The open round then fails, unless all ranks have voted for it.
+    pub fn is_needed(&self) -> bool {
+        self.terms.values().any(|it| matches!(it, Term::Fetching(_)))
     }
+}
+
+/// Whether one holder of the blocks of `owner` has another store on the next roster, while the other runs on.
+fn is_left_to_one(owner: Rank, rosters @ [present, _]: [&Roster; 2]) -> bool {
+    let holders = || {
+        present.topology().holders(owner).map(|it| rosters.map(|roster| &roster.member_infos()[it.index()]))
+    };
+    holders().any(|[old, new]| old.store != new.store) && holders().any(|[old, new]| old == new)
 }

@@ -54,7 +54,7 @@ impl Vacancies {
             let poll = self.begin_poll(mail, coordinator, offer, (planned, false));
             if settings.has(Bug::HastyGrant) {
                 poll.unheld.clear();
-                poll.uncopied.clear();
+                poll.unappointed.clear();
             }
             poll.hear_taker(mail, coordinator, offer.taker);
         }

@@ -28,6 +28,13 @@ pub(super) fn lost_hosts(mail: &mut Mail, coordinator: &Coordinator, timeout: Du
     hosts.into_iter().map(|it| vacant_ranks(mail, roster, it, timeout)).filter(|it| !it.is_empty()).collect()
 }
 
+/// Whether the last roll call has another process for `rank` than the `roster`.
+pub(super) fn has_successor(mail: &Mail, roster: &Roster, rank: Rank) -> bool {
+    mail.channels
+        .roster()
+        .is_some_and(|it| it.member_infos().get(rank.index()) != roster.member_infos().get(rank.index()))
+}
+
 /// Whether the machine of `rank` says that nobody listens at a port of the job. This rank dials only the one of its own rail.
 pub(super) fn has_closed_ports(mail: &Mail, roster: &Roster, rank: Rank) -> bool {
     let members = roster.topology().members(roster.topology().host(rank));
@@ -45,15 +52,10 @@ pub(super) fn vacant_ranks(mail: &mut Mail, roster: &Roster, host: Host, timeout
     let (silent, answering): (Vec<Rank>, Vec<Rank>) = members
         .iter()
         .partition(|&&it| given_up.contains(&it) || channels.fails_to_answer(now, it, PING_WAIT));
-    let has_successor = |rank: &Rank| {
-        channels
-            .roster()
-            .is_some_and(|it| it.member_infos()[rank.index()] != roster.member_infos()[rank.index()])
-    };
     let is_overdue =
         |&rank: &Rank| channels.unanswered_since(rank).is_some_and(|since| now >= since + timeout);
     let is_missed = !given_up.is_empty()
-        && answering.iter().all(has_successor)
+        && answering.iter().all(|&it| has_successor(mail, roster, it))
         && (answering.is_empty() || silent.iter().all(is_overdue));
     if is_missed { silent } else { Vec::new() }
 }

@@ -5,7 +5,7 @@
 //! It then polls:
 //!
 //! 1. the *holders*, until each block that the job keeps is on the disk of a rank that has answered;
-//! 2. for a drain or a return, the *deputies*, until they have third copies;
+//! 2. for a drain or a return, the *deputies*, which are to fetch third copies;
 //! 3. the voters, once all takers have been heard again, until most have recorded a lease for the move. Those that any move
 //!    replaces do not count.
 //!
@@ -40,7 +40,7 @@ use coscatter_channel::{Mail, PING_WAIT, Topic};
 use drains::Drains;
 use holder::Holder;
 use leases::Leases;
-use missed::{is_given_up, vacant_ranks};
+use missed::{has_successor, is_given_up, vacant_ranks};
 use offer::{Progress, Succession};
 use poll::{Message, POLL_LIFE, Poll};
 use reserves::{Poller, Reserves};
@@ -136,7 +136,10 @@ impl Vacancies {
         (reply.history, reply.epoch) = (Some(epoch.history), epoch.number);
         reply.voters =
             roster.topology().voters().iter().map(|it| roster.member_infos()[it.index()].address).collect();
-        reply.misses_ranks = !coordinator.commit_state.is_closed() && !coordinator.missed(mail).is_empty();
+        // A successor that answers may only be waiting for the deputies.
+        let missed = coordinator.missed(mail);
+        let is_absent = |rank| !has_successor(mail, roster, rank) || is_given_up(mail, rank);
+        reply.misses_ranks = !coordinator.commit_state.is_closed() && missed.into_iter().any(is_absent);
         if is_bare {
             return reply;
         }
@@ -344,11 +347,10 @@ impl Vacancies {
                 let topology = coordinator.roster.topology();
                 let is_third =
                     |&it: &Rank| it.index() < topology.size() && topology.holders(it).all(|it| it != mail.me);
-                if self.deputy.appoint(owners.into_iter().filter(is_third), mail.now + lease_time(settings)) {
-                    mail.offer(from, Topic::Vacancies, &(id, number, Message::Copied));
-                }
+                self.deputy.appoint(owners.into_iter().filter(is_third), mail.now + lease_time(settings));
+                mail.offer(from, Topic::Vacancies, &(id, number, Message::Appointed));
             }
-            (Message::Copied, Some(coordinator)) => {
+            (Message::Appointed, Some(coordinator)) => {
                 if let Some(poll) = self.standing_poll(mail, (settings, coordinator), id, number) {
                     poll.hear_deputy(mail, coordinator, from);
                 }
@@ -381,7 +383,7 @@ impl Vacancies {
                 | Message::Recorded
                 | Message::Ping
                 | Message::Appoint(..)
-                | Message::Copied,
+                | Message::Appointed,
                 _,
             ) => {}
             (Message::Hail | Message::Here | Message::Petition(_), _) => {

@@ -7,7 +7,7 @@
 //! return can wait, so it gives way to the takeover of a host that is lost after that.
 
 use super::Vacancies;
-use super::missed::{has_closed_ports, lost_hosts, missed_ranks, vacant_ranks};
+use super::missed::{has_closed_ports, has_successor, lost_hosts, missed_ranks, vacant_ranks};
 use super::offer::{Cause, Move};
 use super::poll::can_do_without;
 use crate::commit::coordinator::Coordinator;
@@ -32,7 +32,10 @@ impl Vacancies {
         let shares_copies = |&rank: &Rank| {
             topology.primaries(rank).into_iter().chain(topology.partner(rank)).any(|it| lost.contains(&it))
         };
-        let takes_a_holder = own.difference(&gone).any(shares_copies);
+        // A rank that its successor has shut out is missed, but its launcher can start it again.
+        let could_hold =
+            |rank: &&Rank| !gone.contains(rank) || has_successor(mail, &coordinator.roster, **rank);
+        let takes_a_holder = own.iter().filter(could_hold).any(shares_copies);
         gone.extend(self.moves(mail.now).into_iter().flat_map(Move::ranks).chain(&own | &lost));
         takes_a_holder || !(lost.is_empty() || can_do_without(&topology.voters(), |it| gone.contains(it)))
     }

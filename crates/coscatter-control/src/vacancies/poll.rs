@@ -45,7 +45,7 @@ pub(super) enum Message {
     Holds(Vec<Rank>),
     /// To a deputy: the owners of whose blocks it is to keep third copies.
     Appoint(EpochId, Vec<Rank>),
-    Copied,
+    Appointed,
     /// The move, ranks that together have all blocks, and whether it is a renewal.
     Request(Move, BTreeSet<Rank>, bool),
     Recorded,
@@ -68,8 +68,8 @@ pub(super) struct Poll {
     pub unheard: BTreeSet<u64>,
     /// The owners whose blocks nobody has vouched for, each with those who could.
     pub unheld: BTreeMap<Rank, Vec<Rank>>,
-    /// The deputies that have not said that they have their copies, each with its owners.
-    pub uncopied: BTreeMap<Rank, Vec<Rank>>,
+    /// The deputies that have not answered, each with its owners.
+    pub unappointed: BTreeMap<Rank, Vec<Rank>>,
     leaving: BTreeSet<Rank>,
     pub holders: BTreeSet<Rank>,
     votes: BTreeSet<Rank>,
@@ -98,7 +98,7 @@ impl Poll {
         Poll {
             unheard: of.seats.iter().map(|it| it.taker).collect(),
             unheld: topology.ranks().chain(coordinator.commit_state.owners()).map(holders).collect(),
-            uncopied: deputies,
+            unappointed: deputies,
             of,
             number,
             began: now,
@@ -149,7 +149,7 @@ impl Poll {
     }
 
     pub fn hear_deputy(&mut self, mail: &mut Mail, coordinator: &Coordinator, deputy: Rank) {
-        if self.uncopied.remove(&deputy).is_some() && self.uncopied.is_empty() && !self.is_renewal {
+        if self.unappointed.remove(&deputy).is_some() && self.unappointed.is_empty() && !self.is_renewal {
             self.send(mail, coordinator);
         }
     }
@@ -166,7 +166,7 @@ impl Poll {
     /// Whether it is the voters' turn, and this one has not voted.
     pub fn awaits(&self, voter: Rank) -> bool {
         self.unheld.is_empty()
-            && (self.uncopied.is_empty() || self.is_renewal)
+            && (self.unappointed.is_empty() || self.is_renewal)
             && self.unheard.is_empty()
             && !self.votes.contains(&voter)
     }
@@ -176,7 +176,7 @@ impl Poll {
         let mut send =
             |to, message: Message| mail.offer(to, Topic::Vacancies, &(self.of.id, self.number, message));
         self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
-        for (&deputy, owners) in self.uncopied.iter().filter(|_| self.unheld.is_empty()) {
+        for (&deputy, owners) in self.unappointed.iter().filter(|_| self.unheld.is_empty()) {
             send(deputy, Message::Appoint(coordinator.epoch(), owners.clone()));
         }
         for (voter, _) in coordinator.epoch_config.epoch.voters.iter().filter(|it| self.awaits(it.0)) {

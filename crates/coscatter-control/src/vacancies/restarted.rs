@@ -60,7 +60,7 @@ impl Vacancies {
             | Message::Recorded
             | Message::Ping
             | Message::Appoint(..)
-            | Message::Copied => return false,
+            | Message::Appointed => return false,
         };
         answer.into_iter().for_each(|it| directory.post_poll(from, encode(&(id, number, it))));
         true

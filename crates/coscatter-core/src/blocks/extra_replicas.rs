@@ -54,7 +54,7 @@ impl Results {
         self.block_store.disk.extend(is_stored.then_some(DiskRequest::Trim));
     }
 
-    pub(super) fn shed_strays(&mut self) {
+    fn shed_strays(&mut self) {
         self.extra_replicas.needs_room = true;
         if self.strays().next().is_some() {
             self.extra_replicas.wake_at.get_or_insert(Time::ZERO);

@@ -132,7 +132,7 @@ impl Results {
         self.extra_replicas.restart(mail.now, std::mem::take(&mut self.block_store.annexed));
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.commit_state) = (Some(holders), commit_state);
-        self.end_third_copies();
+        self.third_copies.begin_epoch();
         self.restart_checkpoints(mail);
         self.mend(mail);
     }

@@ -1,56 +1,80 @@
 //! The copies that this rank keeps as a deputy, while a drain or a return replaces one of their two holders.
 //!
-//! Repair gets them like its other copies. But the job can do without them, so they go when the disk needs their room.
+//! Repair gets them like its other copies. Invariant: they take no room from a round. They are fetched once no round can
+//! commit in the old epoch, and go when all ranks have caught up in the next, or as soon as a disk refuses a block.
 
 use super::Results;
-use coscatter_base::{BlockId, Rank, Round};
+use coscatter_base::{BlockId, EpochId, Rank, Round};
 use coscatter_channel::Mail;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(super) struct ThirdCopies {
+    /// Whose blocks are wanted now.
     owners: Vec<Rank>,
+    /// Whose have been, and the last epoch in which any were.
+    kept: BTreeSet<Rank>,
+    wanted_in: Option<EpochId>,
     /// A disk that this rank may share has refused a block since they were asked for.
     lacks_room: bool,
 }
 
 impl ThirdCopies {
+    /// They count as strays from now on.
     pub fn give_room(&mut self) {
+        self.kept.clear();
         if !self.owners.is_empty() && !std::mem::replace(&mut self.lacks_room, true) {
             tracing::warn!("a disk has refused a block, so this rank keeps no third copies while ranks move");
         }
     }
+
+    pub fn begin_epoch(&mut self) {
+        self.owners.clear();
+    }
 }
 
 impl Results {
-    /// Keeps third copies of the blocks of just these `owners`. Gives the last commit, unless it is still fetching some.
+    /// Fetches third copies of the blocks of just these `owners`. Gives the last commit, unless it still lacks some.
     pub fn keep_third_copies(&mut self, mail: &mut Mail, mut owners: Vec<Rank>) -> Option<Round> {
+        self.drop_third_copies();
         self.third_copies.lacks_room &= !owners.is_empty();
         owners.retain(|_| !self.third_copies.lacks_room);
         if owners != self.third_copies.owners {
-            let held =
-                [vec![mail.me], self.holders.as_ref()?.roster.topology().primaries(mail.me), owners.clone()];
-            let before = self.third_blocks();
-            self.third_copies.owners = owners;
-            self.repair.set_owners(held.concat());
-            self.set_checkpoint_owners(held.concat());
-            self.mend(mail);
-            for id in Vec::from_iter(before.into_iter().filter(|&id| !self.is_third_copy(id))) {
-                self.block_store.discard(id);
-                self.shed_strays();
+            if !owners.is_empty()
+                && self.block_store.written.iter().any(|id| id.round > self.commit_state.decided())
+            {
+                return None;
             }
+            let primaries = self.holders.as_ref()?.roster.topology().primaries(mail.me);
+            let (held, before) = ([&[mail.me], &primaries[..], &owners].concat(), self.third_blocks());
+            self.third_copies.kept.extend(&owners);
+            (self.third_copies.owners, self.third_copies.wanted_in) = (owners, self.epoch());
+            self.repair.set_owners(held.clone());
+            self.set_checkpoint_owners(held);
+            self.mend(mail);
+            (&before - &self.third_blocks()).into_iter().for_each(|id| self.block_store.discard(id));
         }
         (self.third_copies_wanted() == 0).then(|| self.commit_state.last_commit())
     }
 
-    /// An epoch has begun, in which they are strays. Each goes once both its holders have it.
-    pub(super) fn end_third_copies(&mut self) {
-        if !std::mem::take(&mut *self.third_copies).owners.is_empty() {
-            self.shed_strays();
+    /// They all go together, since a takeover needs one holder for all of an owner's blocks.
+    fn drop_third_copies(&mut self) {
+        if self.third_copies.kept.is_empty() || self.third_copies.wanted_in == self.epoch() {
+            return;
         }
+        let Some((has_loss, holders)) = self.has_loss().zip(self.holders.as_ref()) else { return };
+        let is_spare = |&id: &BlockId| {
+            !has_loss && self.is_third_copy(id) && !holders.must_hold(self.settings.rank, id.owner)
+        };
+        for id in Vec::from_iter(self.block_store.stored().filter(is_spare)) {
+            self.block_store.remove_stored(id);
+        }
+        self.third_copies.kept.clear();
+        self.trim();
     }
 
     pub(super) fn is_third_copy(&self, id: BlockId) -> bool {
-        self.third_copies.owners.contains(&Rank(id.owner.0 % self.settings.job_config.size))
+        self.third_copies.kept.contains(&Rank(id.owner.0 % self.settings.job_config.size))
     }
 
     pub(super) fn third_copies_wanted(&self) -> usize {
@@ -58,7 +82,7 @@ impl Results {
         self.third_blocks().into_iter().filter(|&id| !self.block_store.is_sound(id)).filter(wants).count()
     }
 
-    fn third_blocks(&self) -> Vec<BlockId> {
+    fn third_blocks(&self) -> BTreeSet<BlockId> {
         let size = self.settings.job_config.size as usize;
         let blocks_of = |&rank: &Rank| {
             let rounds = self.commit_state.stored_rounds();

@@ -32,7 +32,7 @@ impl Node {
         if self.untold_epoch.is_none() {
             let owners = self.control.deputy_for(self.mail.now);
             let has_copied = self.results.keep_third_copies(&mut self.mail, owners);
-            has_copied.into_iter().for_each(|round| self.control.note_third_copies(round));
+            self.control.note_third_copies(has_copied);
         }
     }
 

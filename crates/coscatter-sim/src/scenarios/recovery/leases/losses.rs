@@ -24,7 +24,7 @@ impl Site {
         self.launchers[taker].load_time = Some(ms(300));
         self.await_grants(taker, 1);
         self.drain = None;
-        // In a return these commit, after the deputies have said that they have all blocks.
+        // In a return these commit, and the last is open as the roll is called.
         for _ in 0..6 {
             self.trial.pass(ms(50));
             self.trial.call();
@@ -76,23 +76,33 @@ fn a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it() {
 }
 
 #[test]
-fn third_copies_go_after_a_drain_and_after_one_that_is_called_off() {
-    for is_called_off in [false, true] {
+fn third_copies_are_on_no_disk_while_rounds_can_commit() {
+    for kind in [Kind::Drain, Kind::Return] {
         let mut site = Site::of(3, 1, 1);
         let owners = |site: &Site| {
             let disk = &site.trial.job.processes[0].disk;
             std::collections::BTreeSet::from_iter(disk.blocks().map(|it| it.owner)).len()
         };
-        let host = site.trial.job.scenario.host_name(2);
-        site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
-        site.until("a third copy", |site| owners(site) == 3);
-        if is_called_off {
-            site.kill(3);
-        }
-        site.until("two copies", |site| owners(site) == 2);
-        assert_eq!(site.machine_of(2) == Some(2), is_called_off);
+        site.start_successors(kind, 2);
+        assert_eq!(owners(&site), 2);
+        site.advance_until(|site| site.has_begun(Rank(2)));
+        assert_eq!(owners(&site), 3);
         site.commit();
+        assert_eq!(owners(&site), 2);
     }
+}
+
+#[test]
+fn a_deputy_keeps_all_its_copies_until_the_successor_has_all() {
+    let mut site = Site::of(3, 1, 1);
+    (0..3).for_each(|_| _ = site.commit());
+    site.start_successors(Kind::Drain, 2);
+    site.advance_until(|site| site.has_begun(Rank(2)));
+    let blocks = |site: &Site, pid: Pid| site.trial.job.processes[pid].disk.blocks().count();
+    let (successor, all) = (site.trial.job.newest(Rank(2)), blocks(&site, 0));
+    site.trial.job.processes[successor].disk.stall = ms(800);
+    site.advance_until(|site| blocks(site, successor) == all * 2 / 3);
+    assert_eq!([0, 1].map(|pid| blocks(&site, pid)), [all; 2]);
 }
 
 #[test]
@@ -107,7 +117,7 @@ fn a_drain_goes_on_if_a_disk_has_no_room_for_third_copies() {
 
 fn kill_each_host_as_each_other_is_drained(hosts: usize, ranks: u32, spares: usize) {
     for (moved, lost) in pairs(hosts) {
-        let mut site = Site::with(hosts, ranks, 2, |it| Scenario { timeout: ms(20_000), ..it });
+        let mut site = Site::with(hosts, ranks, spares, |it| Scenario { timeout: ms(20_000), ..it });
         let (host, old) = (site.trial.job.scenario.host_name(moved), ranks as usize * moved);
         site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
         site.launchers.iter_mut().for_each(|it| it.load_time = Some(ms(100)));
@@ -126,7 +136,7 @@ fn kill_each_host_as_each_other_is_drained(hosts: usize, ranks: u32, spares: usi
 
 #[test]
 fn a_host_that_is_killed_as_a_drain_shuts_out_voters_is_taken_over_without_a_wait_for_the_timeout() {
-    for (hosts, ranks) in [(3, 1), (3, 2), (4, 1)] {
+    for (hosts, ranks) in [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1)] {
         kill_each_host_as_each_other_is_drained(hosts, ranks, 2);
     }
 }
