@@ -12,10 +12,13 @@ use std::path::Path;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark {
-    /// The last process of each rank that the machine has taken over.
+    /// The last process of each rank that the machine has taken over. It is noted before it starts, since it can join unheard.
     pub taken: BTreeMap<Rank, Process>,
     /// Where the job meets, since no host of its seeds is left in it.
     pub reserve_seeds: Vec<SocketAddr>,
+    /// Where the voters last listened, if it has taken ranks. The seeds may all be away when it starts again.
+    #[serde(default)]
+    pub voters: Vec<SocketAddr>,
     /// As they were written: a name may go with its machine, or pass to another.
     seeds: BTreeSet<String>,
 }

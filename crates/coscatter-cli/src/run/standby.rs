@@ -118,6 +118,7 @@ impl<'a> Standby<'a> {
         let began = Instant::now();
         let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
         courier.add_seeds(&bookmark.reserve_seeds);
+        courier.add_seeds(&bookmark.voters);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
         bookmark
             .taken
@@ -224,7 +225,12 @@ impl<'a> Standby<'a> {
 
     pub fn note(&mut self, note: Note) {
         match note {
-            Note::Voters(voters) => self.courier.try_voters(voters),
+            Note::Voters(voters) => {
+                if !self.bookmark.taken.is_empty() {
+                    self.change_bookmark(|it| it.voters.clone_from(&voters));
+                }
+                self.courier.try_voters(voters);
+            }
             Note::ReserveSeeds(seeds) => {
                 self.courier.add_seeds(&seeds);
                 self.change_bookmark(|it| it.reserve_seeds = seeds);
@@ -277,7 +283,7 @@ impl<'a> Standby<'a> {
     /// its share, and must kill those ranks.
     pub fn give_back(&mut self, rank: Rank) -> Option<Vec<Rank>> {
         let share = self.leases.note_failure(rank)?;
-        self.running.retain(|it| !share.contains(it));
+        self.drop_share(&share);
         (self.rests_until, self.rest) = (Instant::now() + self.rest, LONGEST_REST.min(2 * self.rest));
         Some(share)
     }
@@ -306,11 +312,27 @@ impl<'a> Standby<'a> {
             }
         };
         match &change {
-            Some(Change::Start(ranks)) => self.running.extend(ranks),
-            Some(Change::Kill(ranks)) => self.running.retain(|it| !ranks.contains(it)),
+            Some(Change::Start(ranks)) => self.note_starts(ranks),
+            Some(Change::Kill(ranks)) => self.drop_share(ranks),
             None => {}
         }
         Ok(change)
+    }
+
+    fn note_starts(&mut self, ranks: &[Rank]) {
+        self.running.extend(ranks);
+        let mut taken = self.leases.joining();
+        taken.retain(|it| !self.own.contains(&it.rank()));
+        self.change_bookmark(|it| {
+            taken.into_iter().for_each(|new| _ = it.taken.entry(new.rank()).or_insert(new))
+        });
+    }
+
+    fn drop_share(&mut self, share: &[Rank]) {
+        self.running.retain(|it| !share.contains(it));
+        self.change_bookmark(|it| {
+            it.taken.retain(|rank, last| matches!(last, Process::Member(..)) || !share.contains(rank))
+        });
     }
 
     fn update_role(&mut self) {

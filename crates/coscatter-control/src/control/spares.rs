@@ -40,16 +40,22 @@ impl Control {
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
         if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.has_met_history) {
+            let size = self.settings.job_config.size;
+            let is_latest =
+                |it: &&Process| it.rank().0 < size && self.vacancies.heirs.is_latest(mail.now, it);
+            let mut ranks = Vec::from_iter(offer.stopped.iter().filter(is_latest).map(Process::rank));
             let is_wanted = |rank: &Rank| {
                 self.attempt.is_none()
                     && self.vacancies.heirs.wanted.contains(rank)
                     && self.directory.newcomer(*rank).is_none()
             };
-            let wanted = Vec::from_iter(offer.stopped.iter().map(Process::rank).filter(is_wanted));
+            let wanted = Vec::from_iter(ranks.iter().copied().filter(is_wanted));
             if !wanted.is_empty() {
                 self.vacancies.heirs.expect();
             }
-            reply.note_absent(offer, &self.directory.missing(), &wanted);
+            let missing = self.directory.missing();
+            ranks.retain(|it| missing.contains(it));
+            reply.note_absent(offer, &ranks, &wanted);
             reply.voters.extend(self.directory.founder().map(|it| it.address));
         }
         reply

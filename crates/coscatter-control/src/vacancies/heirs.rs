@@ -3,15 +3,19 @@
 //! A machine that crashed does not know that it was replaced, and starts its ranks at once. The *heir*, which took them over,
 //! starts them only if the job asks. So rank 0 puts off its refusal, and asks. The heir's processes are the newer, and get the seats.
 
+use super::offer::Process;
 use crate::history::state::RecoveryState;
 use crate::recovery::Order;
-use coscatter_base::{Durability, Rank, Roster, Stop, Time, name_ranks};
+use coscatter_base::{Durability, Incarnation, Rank, Roster, Stop, Time, name_ranks};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The wait if no store shows that it was replaced. It gives the heirs that are up the time to be heard.
 const SHORT_WAIT: Duration = Duration::from_secs(5);
 /// The wait before a new history. A job that runs on heirs alone greets the seeds several times meanwhile.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// How long a rank is kept for its latest heir, once that is no longer heard. It is loading its program, or has been lost.
+const CLAIM_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Heirs {
@@ -21,6 +25,8 @@ pub(crate) struct Heirs {
     pub wanted: Vec<Rank>,
     short_until: Option<Time>,
     is_expected: bool,
+    /// For each rank: the latest process that a launcher has named, whether that had joined, and when it was last named.
+    claims: BTreeMap<Rank, ((Option<Incarnation>, bool), Time)>,
     first_until: Option<Time>,
 }
 
@@ -69,6 +75,19 @@ impl Heirs {
         );
         self.wanted = missing.ranks;
         Some(Order::Defer(Vec::new(), until - now))
+    }
+
+    /// Takes in a launcher's `last` process of a rank. False if another launcher has had that rank since.
+    pub fn is_latest(&mut self, now: Time, last: &Process) -> bool {
+        let age = match *last {
+            Process::Member(_, name) => (Some(name), true),
+            Process::OnHost(_, _, predecessor) => (predecessor, false),
+        };
+        let claim = self.claims.entry(last.rank()).or_insert((age, now));
+        if age >= claim.0 || now >= claim.1 + CLAIM_LIFE.min(self.limit / 2) {
+            *claim = (age, now);
+        }
+        claim.0 == age
     }
 
     /// An heir has been told to start ranks, and its program may take long to load.

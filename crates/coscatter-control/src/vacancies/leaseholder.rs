@@ -142,6 +142,11 @@ impl Leaseholder {
         self.move_of(rank).is_some()
     }
 
+    /// The processes of all such ranks.
+    pub fn joining(&self) -> Vec<Process> {
+        self.offer.taken.iter().flat_map(|it| self.successors_in(it)).collect()
+    }
+
     /// Whether the job wants `rank` to start here, so that it may take its folder from a process that hangs with the lock.
     pub fn may_fence(&self, rank: Rank) -> bool {
         self.is_joining(rank) || self.abandoned.contains(&rank)
@@ -192,6 +197,11 @@ impl Leaseholder {
 
     fn ranks_in(&self, granted: &Move) -> Vec<Rank> {
         granted.share(self.offer.taker).map(|it| it.rank).collect()
+    }
+
+    fn successors_in(&self, granted: &Move) -> Vec<Process> {
+        let seats = granted.share(self.offer.taker);
+        seats.map(|it| Process::OnHost(it.rank, self.host.clone(), Some(it.incarnation))).collect()
     }
 
     fn move_of(&self, rank: Rank) -> Option<&Move> {
@@ -262,9 +272,7 @@ impl Leaseholder {
         self.offer.given_back.truncate(MAX_MOVES);
         self.offer.given_back.insert(0, (id, has_failed));
         let Some(lost) = self.remove(id) else { return Vec::new() };
-        for seat in lost.share(self.offer.taker) {
-            self.note_stopped(Process::OnHost(seat.rank, self.host.clone(), Some(seat.incarnation)));
-        }
+        self.successors_in(&lost).into_iter().for_each(|it| self.note_stopped(it));
         self.ranks_in(&lost)
     }
 }
