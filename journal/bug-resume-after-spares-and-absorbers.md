@@ -8,4 +8,7 @@
 
 **Test.** `test_a_job_resumes_on_all_machines_after_spares_and_an_absorber`, which was an expected failure.
 
+**Likewise** a job whose command still had `--resize` waited for no heirs at all, since it stops with other errors. A later outside test found that. It now waits too, unless its size has changed:
+`test_a_job_that_may_resize_resumes_on_all_machines_after_two_takeovers`.
+
 **Cost.** Under three or more launchers, that advice comes 5 s later.

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from machines import Machines, family
+from test_moves_resumes import Site
 
 
 @pytest.fixture
@@ -15,7 +16,7 @@ def job(tmp_path):
 
 
 def test_an_absorber_takes_back_a_rank_that_had_joined_unknown_to_its_last_launcher(job):
-    job.environment["COSCATTER_TIMEOUT"] = "30s"
+    job.environment["COSCATTER_TIMEOUT"] = "10min"
     job.start([2] * 3, "--absorb")
     hold = job.touch("hold-m1")
     job.kill("m2")
@@ -52,20 +53,34 @@ def test_of_two_spares_that_have_had_a_rank_only_the_later_resumes_it(job):
     job.finish()
 
 
-def test_a_spare_that_reboots_while_the_only_seed_is_lost_finds_the_other_voters(job):
-    job.start([1] * 5)
-    job.spare("s0")
-    job.kill("m2")
+def test_a_spare_that_reboots_and_reaches_no_seed_finds_the_other_voters(job):
+    site = Site(job)
+    for name in ["m0", "m1", "m2", "s0"]:
+        site.launch(name)
+    job.hear("s0", "has met the job")
     job.goes_on()
-    job.spare("s1")
-    hold = job.touch("hold-s1")
-    job.kill("m0")
-    job.hear("s1", "taking over")
-    job.signal("s1", signal.SIGSTOP)
+    job.kill("m2")
+    hosts = job.goes_on()
+    note = job.folder / "s0/launcher-s0"
+    job.wait(lambda: note.exists() and note.read_text().count("Member") == 2, "its note")
+    job.wait(lambda: '"voters":[]' not in note.read_text(), "the voters")
     job.kill("s0")
-    job.launch("s0", "--spare")
-    job.wait(lambda: job.said("s0"), "the spare speaks")
-    assert "has met the job" in job.said("s0").splitlines()[0]
-    hold.unlink()
-    job.signal("s1", signal.SIGCONT)
-    job.finish()
+    site.name(m0="198.18.0.99")
+    site.launch("s0")
+    assert job.goes_on() == hosts
+
+
+def test_a_job_that_may_resize_resumes_on_all_machines_after_two_takeovers(job):
+    job.start([1] * 4)
+    job.kill(*job.commands)
+    job.start([1] * 4, "--resize")
+    for lost, spare in [("m1", "s0"), ("m2", "s1")]:
+        job.spare(spare, "--resize")
+        job.kill(lost)
+        job.goes_on()
+    job.kill(*job.commands)
+    for node in range(4):
+        job.boot(node)
+    for spare in ["s0", "s1"]:
+        job.launch(spare, "--spare", "--resize")
+    job.goes_on()

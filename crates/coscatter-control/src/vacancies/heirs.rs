@@ -51,8 +51,16 @@ impl Heirs {
         order: &Order,
         has_looked: bool,
     ) -> Option<Order> {
-        let Order::Abort(stop @ (Stop::LogLost { .. } | Stop::StoresMissing { .. })) = order else {
-            return None;
+        let has_same_size = all.last_epoch().is_some_and(|it| it.size as usize == roster.topology().size());
+        let stop = match order {
+            Order::Abort(stop @ (Stop::LogLost { .. } | Stop::StoresMissing { .. })) => stop,
+            // The permission to resize stays in the command of a job that has done so.
+            Order::Abort(stop @ (Stop::NoMajority { .. } | Stop::BlocksMissing { .. }))
+                if has_same_size && !all.is_running() =>
+            {
+                stop
+            }
+            _ => return None,
         };
         if roster.topology().hosts() < 3 {
             return None;
