@@ -4,7 +4,8 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| An absorber with half of the voters rebooted as its share joined. The job waited for that rank for good. | The launcher noted a rank only once it had heard it join. | It notes the rank before it starts it, and strikes it out if it gives it back. |
+| An absorber with half of the voters rebooted as its share joined. Nobody started that rank again. | The launcher noted a rank only once it had heard it join. | It notes the rank before it starts it, and strikes it out if it gives it back. |
+| With the note, it took that rank back only after the timeout. | A voter sees closed ports only on its own rail. | One missed ping will do for a process whose launcher says that it has stopped. |
 | One spare had replaced another. At a resume both started the rank, and one process was left over. | Each was told that the rank was absent. | A starting job asks only the launcher that names the latest process, unless that falls silent for 30 s. |
 | A spare rebooted while the last seed's host was being taken over. It never found the job, which needed its ranks. | The job meets elsewhere only from the next epoch on. | A launcher that has taken ranks notes the voters too. |
 

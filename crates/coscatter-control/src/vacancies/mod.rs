@@ -273,9 +273,10 @@ impl Vacancies {
                 Succession::Done
             });
         }
-        // A taker ends the processes that it gives back.
+        // A launcher has ended the process that this rank would hear: the stopped one, or a successor that was given back.
+        let has_ended = !has_successor(mail, roster, rank) || self.leases.has_released(rank);
         let is_gone = is_given_up(mail, rank)
-            || (self.leases.has_released(rank) && mail.channels.fails_to_answer(mail.now, rank, PING_WAIT));
+            || (has_ended && mail.channels.fails_to_answer(mail.now, rank, PING_WAIT));
         let has_failed = is_gone && !self.leases.ranks(mail.now).contains(&rank);
         let succession = if has_failed { Succession::Failed } else { Succession::Pending };
         coordinator.epoch_config.epoch.has_voter(mail.me).then_some(succession)
