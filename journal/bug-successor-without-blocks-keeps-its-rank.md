@@ -20,4 +20,6 @@ In the next epoch they are extra replicas, which takeovers and repairs already u
 **Tests.** `a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it` and its neighbours in `scenarios/recovery/leases/losses.rs`, and
 `test_a_host_is_taken_over_that_is_lost_before_the_ranks_of_a_drain_have_their_blocks`. `--fault-mix moves` no longer brings a lost host back.
 
-**Cost.** A drain or a return to another store fetches the moved blocks twice, and rounds fail as *unreachable* during the first fetch. If the deputy lacks the room, or needs over half the join timeout, the move goes on as it used to.
+**Cost.** A drain or a return to another store fetches the moved blocks twice, and rounds fail as *unreachable* during the first fetch.
+
+**Still open.** If the deputy lacks the room, or needs over half the join timeout, the move goes on as it used to: `known_issue_a_host_that_is_lost_in_a_move_without_third_copies_is_waited_for`.

@@ -146,3 +146,15 @@ fn a_host_that_is_killed_as_a_drain_shuts_out_voters_is_taken_over_without_a_wai
 fn known_issue_absorbers_wait_for_the_timeout_if_a_host_is_killed_as_a_drain_shuts_out_voters() {
     [3, 4].into_iter().for_each(|hosts| kill_each_host_as_each_other_is_drained(hosts, 2, 0));
 }
+
+#[test]
+#[should_panic(expected = "waited a minute for a commit")]
+fn known_issue_a_host_that_is_lost_in_a_move_without_third_copies_is_waited_for() {
+    let mut site = Site::of(3, 1, 2);
+    site.trial.job.processes[0].disk.health = Health::Full;
+    site.start_successors(Kind::Drain, 2);
+    site.advance_until(|site| site.has_begun(Rank(2)));
+    site.trial.job.processes[0].disk.health = Health::Sound;
+    site.unplug(1);
+    site.commit();
+}
