@@ -20,7 +20,7 @@ It replaces the rule for last holders. Ages still say which start is the later o
 **Checks.** `cargo xtask model seats` runs the library's rule of release beside any starts, and finds five planted flaws. It has no faults, timers or messages. The simulator has those, and asserts the invariant at every release.
 `scenarios/recovery/seats.rs` starts every set of ranks afresh, in four shapes of job.
 
-**Cost.** A start on another store waits 1 s for a hung predecessor that nobody misses yet, and 1.5 s for a live leftover. It waits for as long as another rank is away.
+**Cost.** A start on another store waits 1 s for a hung predecessor that nobody misses yet, and 1.5 s for a live leftover, or a timeout more if its voters are only silent. It waits for as long as another rank is away.
 Ranks that start apart beside live ones join in several recoveries, each after the last has caught up. A new run on empty stores beside most of an old run's voters joins the old run.
 
 **What failed on the way.**

@@ -378,6 +378,7 @@ impl Control {
 
     pub fn post_refused(&mut self, now: Time, address: SocketAddr) {
         self.directory.post_refused(now, address);
+        self.miss_voter(now, address);
     }
 
     pub fn coordinator_message(

@@ -18,7 +18,7 @@ use coscatter_channel::Mail;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How long a member waits for its first confirmation. Without one it is left over, or cut off from its job.
+/// How long a member waits for a confirmation, beyond any pause that its voters are allowed. Without one it is left over.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// How this process stands with its own seat.
@@ -115,7 +115,7 @@ impl Control {
         let request = match std::mem::take(&mut self.seats.own) {
             Seat::Asked(last) if now < last.asked_at + ASK_LIFE => Request { asker, asked_at: now, ..*last },
             _ => {
-                let held_until = now + PATIENCE;
+                let held_until = now + self.settings.timeout + PATIENCE;
                 self.directory.truce_until = held_until + GRACE;
                 Request { asker, asked_at: now, held_until, is_confirmed: false, voters: BTreeSet::new() }
             }
@@ -162,6 +162,21 @@ impl Control {
             self.hear_voter(now, me, is_leased);
         } else {
             self.directory.post_on_seat(member, SeatPost::Confirmed(me, is_leased));
+        }
+    }
+
+    /// Nobody listens at `address`. If a voter did, that is no pause.
+    pub(super) fn miss_voter(&mut self, now: Time, address: std::net::SocketAddr) {
+        if let (Seat::Asked(request), Some(coordinator)) = (&mut self.seats.own, &self.coordinator)
+            && !request.is_confirmed
+            && coordinator
+                .roster
+                .member_infos()
+                .iter()
+                .any(|it| it.address == address && coordinator.epoch_config.epoch.has_voter(it.rank))
+        {
+            request.held_until = request.held_until.min(now + PATIENCE);
+            self.directory.truce_until = request.held_until + GRACE;
         }
     }
 

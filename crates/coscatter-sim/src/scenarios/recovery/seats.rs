@@ -189,3 +189,18 @@ fn one_live_voter_of_a_job_that_has_left_its_seeds_keeps_a_new_history_from_begi
 fn known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused() {
     assert!((1..3).all(start_at_the_seeds_during_a_pause), "a paused member has lost its seat");
 }
+
+#[test]
+fn a_pause_of_most_voters_within_the_timeout_lets_no_new_history_begin() {
+    for awake in 0..3 {
+        let scenario = Scenario::clone(&job(&[0, 1, 2], awake).job.scenario);
+        let mut trial = Trial::start(Scenario { timeout: ms(10_000), ..scenario }).unwrap();
+        trial.commit_among(&trial.newest());
+        trial.pass(ms(2000));
+        (0..3).filter(|&it| it != awake).for_each(|pid| trial.job.set_paused(pid, true));
+        let newcomers = [0, 1, 2].map(|rank| trial.start_afresh(rank, 3));
+        trial.pass(ms(9000));
+        assert!(newcomers.iter().all(|&pid| trial.job.processes[pid].roster.is_none()), "{awake}");
+        assert_eq!(trial.stop_of(awake), None);
+    }
+}
