@@ -803,6 +803,17 @@ fn loop_over(folder: &Path, options: &str, cases: &str, end: &str) -> Ended {
 }
 
 #[test]
+fn a_resized_loop_begins_no_case_at_first_or_after_a_closed_one() {
+    let cases = [(None, &[][..]), (Some("close"), &["2"])];
+    for (ranks, (first_end, expected)) in [1, 2].into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+        let folder = tempdir().unwrap();
+        first_end.into_iter().for_each(|end| _ = loop_over(folder.path(), "-n 3", "a", end));
+        let ended = loop_over(folder.path(), &format!("-n {ranks} --resize"), "a b", "close");
+        assert_eq!(counts(&ended.stdout), expected, "{ranks} rank(s) after {first_end:?}: {ended:?}");
+    }
+}
+
+#[test]
 fn a_resized_loop_begins_no_case_whose_store_is_missing_until_it_is_started_without_the_option() {
     for ranks in [1, 2] {
         let folder = tempdir().unwrap();

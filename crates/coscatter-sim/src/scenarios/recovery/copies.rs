@@ -2,6 +2,7 @@
 
 use super::backups::{images, join_all, last_commit};
 use super::forks::forked;
+use super::seats::misses_nobody;
 use super::*;
 use crate::disk::Image;
 use crate::job::restore;
@@ -66,17 +67,23 @@ fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit
             let Some(stop) = trial.stop_of(3) else { continue };
             assert_eq!(stop, expected);
             refusals += 1;
-            // Once the originals have woken, the job may go on with them. While they hang, the error's advice must work.
-            let (mut trial, _) = start_beside_a_hung_host(delay, true, transfer);
-            assert_eq!(trial.stop_of(3), Some(stop.clone()));
-            (0..2).for_each(|pid| trial.job.kill(pid));
-            if matches!(stop, Stop::Copied { .. }) {
-                restore(&mut trial.job);
-            } else {
-                (0..3).for_each(|pid| trial.job.kill(pid));
-                trial.newest().into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+            let (mut hung, _) = start_beside_a_hung_host(delay, true, transfer);
+            assert_eq!(hung.stop_of(3), Some(stop.clone()));
+            (0..2).for_each(|pid| hung.job.kill(pid));
+            // Unless the job has gone on with the woken originals, the error's advice must work.
+            let has_gone_on = |trial: &Trial| (0..3).all(|pid| misses_nobody(trial, pid));
+            for mut trial in [trial, hung].into_iter().filter(|trial| !has_gone_on(trial)) {
+                if matches!(stop, Stop::Copied { .. }) {
+                    restore(&mut trial.job);
+                } else {
+                    (0..3).for_each(|pid| trial.job.kill(pid));
+                    trial
+                        .newest()
+                        .into_iter()
+                        .for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+                }
+                trial.await_join(trial.job.newest(Rank(2)));
             }
-            trial.await_join(trial.job.newest(Rank(2)));
         }
         assert!((1..80).contains(&refusals), "{refusals} of 80 were refused");
     }

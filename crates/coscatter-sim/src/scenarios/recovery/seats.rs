@@ -97,7 +97,7 @@ fn hung_members_get_their_seats_back_from_newcomers_that_were_refused() {
     }
 }
 
-fn misses_nobody(trial: &Trial, pid: Pid) -> bool {
+pub(super) fn misses_nobody(trial: &Trial, pid: Pid) -> bool {
     trial.job.processes[pid].node.as_ref().is_some_and(|it| it.status().unreachable.is_empty())
 }
 
@@ -133,7 +133,8 @@ fn begin_beside_the_job(lost: &[usize]) -> (Trial, Vec<Pid>) {
 fn a_whole_job_keeps_its_seats_against_a_younger_history() {
     let (trial, members) = begin_beside_the_job(&[]);
     assert!(members.iter().all(|&pid| misses_nobody(&trial, pid)), "the live job has been ousted");
-    assert!(trial.newest().iter().all(|&pid| trial.stop_of(pid).is_some()));
+    let stops = Vec::from_iter(trial.newest().into_iter().map(|pid| trial.stop_of(pid)));
+    assert!(stops.iter().all(|stop| matches!(stop, Some(Stop::Forked { .. }))), "{stops:?}");
 }
 
 #[test]
