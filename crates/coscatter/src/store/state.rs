@@ -141,6 +141,7 @@ pub(super) struct StateFile {
     /// No save goes to such a file.
     is_inherited: bool,
     /// The new file takes only the room that the state needs, until the old one has given up its own.
+    /// A short file tells the next start so.
     is_cramped: bool,
     /// How many saves the state had when it was read, if its writer may go on. See [`StateFile::retire`].
     unfenced_saves: Option<u64>,
@@ -172,7 +173,7 @@ impl StateFile {
         let state = StateFile {
             is_shared,
             is_inherited,
-            is_cramped: false,
+            is_cramped: slot.saves > 0 && bytes.len() < 2 * SLOT_BYTES,
             unfenced_saves: predecessors::unfenced_slot(&bytes).map(|it| it.saves),
             is_newly_taken: takeover::is_newly_taken(folder, name, &file)?,
             is_contested: (is_shared && !folder.lock.is_new) || is_inherited,

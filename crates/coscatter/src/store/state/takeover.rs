@@ -125,7 +125,8 @@ impl StateFile {
         if self.is_newly_taken {
             // Or else damage to this file would bring back an older state.
             self.remove_lower(folder)?;
-            self.is_newly_taken = false;
+        }
+        if std::mem::take(&mut self.is_newly_taken) || self.is_cramped {
             if std::mem::take(&mut self.is_cramped) {
                 // If others have taken the room, the store's scrub tries again.
                 let _ = self.write_both(&self.file);

@@ -128,16 +128,25 @@ fn starts_on_other_machines_and_on_the_file_server_fence_each_other_on_a_full_di
     });
 }
 
+fn fill_disk(root: &Path, free_bytes: usize) {
+    let mut filler = fs::File::create(root.join("disk/filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+    filler.set_len(filler.metadata().unwrap().len() - free_bytes as u64).unwrap();
+}
+
+fn mount_full_with_store(root: &Path, format: u32) {
+    mount(root, "bindfs disk");
+    assert_eq!(ask(&mut open(&root.join("disk/rank-0")).0, [Save("old".into())]), ["saved"]);
+    fs::write(root.join("disk/rank-0/state"), takeovers::state_of_format(format)).unwrap();
+    fill_disk(root, 0);
+}
+
 #[test]
 fn an_upgrade_on_a_full_disk_fences_the_earlier_release_with_room_from_its_file() {
     with_mounts("an_upgrade_on_a_full_disk_fences", |root| {
         for (format, place) in [(4, "disk"), (5, "disk"), (6, "disk"), (5, "a"), (6, "a")] {
             let root = root.join(format!("{format}-{place}"));
-            mount(&root, "bindfs disk");
-            assert_eq!(ask(&mut open(&root.join("disk/rank-0")).0, [Save("old".into())]), ["saved"]);
-            fs::write(root.join("disk/rank-0/state"), takeovers::state_of_format(format)).unwrap();
-            let mut filler = fs::File::create(root.join("disk/filler")).unwrap();
-            std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+            mount_full_with_store(&root, format);
             let folder = root.join(place).join("rank-0");
             let mut store = open(&folder).0;
             assert_eq!(ask(&mut store, [Save("new".into())]), ["saved"], "{}", root.display());
@@ -145,5 +154,41 @@ fn an_upgrade_on_a_full_disk_fences_the_earlier_release_with_room_from_its_file(
             drop(store);
             assert_eq!(open(&folder).1.saved.unwrap(), "new");
         }
+    });
+}
+
+#[test]
+fn an_upgrade_on_a_full_disk_resumes_after_a_kill_at_any_step() {
+    with_mounts("an_upgrade_on_a_full_disk_resumes", |root| {
+        for (format, place) in [(4, "disk"), (6, "disk"), (6, "a")] {
+            let case = |nth| {
+                let root = root.join(format!("{format}-{place}-{nth}"));
+                mount_full_with_store(&root, format);
+                // On the server, where a lock ends with its holder, and not a moment later.
+                let first = Store::open(Place::Given(root.join("disk/rank-0")), "job").unwrap().0;
+                takeovers::save_interrupted(first, nth, true, || {})?;
+                let (mut store, found) = open(&root.join(place).join("rank-0"));
+                assert!(found.saved.is_some() && !found.has_damaged);
+                assert_eq!(ask(&mut store, [Save("next".into())]), ["saved"], "{}", root.display());
+                let state = root.join("disk/rank-0").join(store.folder.lock.name.to_string());
+                // FUSE frees a removed file's room some time later.
+                assert!(place != "disk" || state.metadata().unwrap().len() == 2 * SLOT_BYTES as u64);
+                Some(())
+            };
+            assert!((0..).map_while(case).count() >= 7);
+        }
+    });
+}
+
+/// The failure is expected within the body, since that is left out where there are no mounts.
+#[test]
+fn known_issue_a_part_of_a_reserve_keeps_the_room_that_another_rank_has_freed() {
+    with_mounts("known_issue_a_part_of_a_reserve_keeps", |root| {
+        let [a, _, _] = mount(root, "bindfs disk");
+        let mut store = open(&a).0;
+        fill_disk(root, SLOT_BYTES);
+        assert_eq!(ask(&mut store, [Save("new".into())]), ["saved"]);
+        let other = fs::write(root.join("disk/other"), "another rank's state");
+        assert_eq!(other.expect_err("the issue is fixed").kind(), std::io::ErrorKind::StorageFull);
     });
 }

@@ -23,7 +23,7 @@ pub(in crate::store) fn step() {
 /// Has `store` save "new", while `act` happens at its `nth` step, after which it may be killed.
 ///
 /// Gives whether the save has counted, unless it has fewer steps.
-fn save_interrupted(
+pub(super) fn save_interrupted(
     mut store: Store,
     nth: usize,
     is_killed: bool,
