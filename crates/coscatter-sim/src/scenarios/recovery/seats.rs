@@ -191,6 +191,47 @@ fn known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused() 
     assert!((1..3).all(start_at_the_seeds_during_a_pause), "a paused member has lost its seat");
 }
 
+/// So many `ranks` of a job that has left its seed resume, and then all start afresh there. Gives those that resumed.
+fn start_at_the_seeds_during_a_resume(ranks: usize) -> (Trial, Vec<Pid>) {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.job.habits.rest_after = Some(Round(0));
+    let stores = trial.power_off();
+    set_seeds(&mut trial, &[3]);
+    let members = trial.start_all_on(&stores[..ranks]);
+    for &pid in &members {
+        trial.job.processes[pid].node.as_mut().unwrap().set_contacts(vec![crate::net::seed_address(0)]);
+    }
+    trial.pass(ms(5000));
+    for rank in 0..3 {
+        let pid = trial.start_afresh(rank, 3);
+        trial.job.processes[pid].node.as_mut().unwrap().await_heirs(ms(20_000));
+    }
+    trial.pass(ms(10_000));
+    (trial, members)
+}
+
+#[test]
+fn a_job_that_has_resumed_keeps_its_seats_against_seeds_on_empty_stores() {
+    let (trial, members) = start_at_the_seeds_during_a_resume(3);
+    assert!(members.iter().all(|&pid| misses_nobody(&trial, pid) && trial.last_commit(pid).is_some()));
+}
+
+#[test]
+#[should_panic(expected = "the job's commit has been dropped in silence")]
+fn known_issue_a_resuming_job_loses_to_seeds_on_empty_stores() {
+    let (trial, members) = start_at_the_seeds_during_a_resume(2);
+    let runs_from_nothing = |&pid: &Pid| {
+        let process = &trial.job.processes[pid];
+        process.caller.has_joined && process.exit.is_none() && trial.last_commit(pid).is_none()
+    };
+    let stops = Vec::from_iter(members.into_iter().map(|pid| trial.stop_of(pid)));
+    let is_told = stops.iter().any(|stop| matches!(stop, Some(Stop::Forked { .. })));
+    assert!(
+        is_told || !trial.newest().iter().all(runs_from_nothing),
+        "the job's commit has been dropped in silence: {stops:?}"
+    );
+}
+
 #[test]
 fn a_pause_of_most_voters_within_the_timeout_lets_no_new_history_begin() {
     for awake in 0..3 {
