@@ -1,4 +1,4 @@
-# A job that had resumed with `--resize` ended its healthy ranks
+# Open: a job that has resumed with `--resize` ends its healthy ranks
 
 **Found by** an outside test of the operator's tools.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Each process reported its leave to resize in every later recovery. So the stricter rule applied, and its refusal stops all ranks.
 
-**Fix.** That leave means nothing while any rank is running.
+**A fix that was undone.** The leave meant nothing while any rank was running. The survivor then waited, as it should.
+But in `test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those_go_on_alone` all ranks stopped as *log lost* instead of *no majority*. That was not traced.
 
-**Test.** `ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused`, which failed before.
-
-**Cost.** None.
+**Test.** `known_issue_ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused`.

@@ -1,12 +1,12 @@
 # The bugs since 0.2, and what their fixes cost
 
-**The main job is no slower.** These are the median seconds of five stored steps of
+**The main job took 4% longer a step in these runs, and about 1 s longer to start.** Runs vary by about as much: an earlier series gave 1.39 to 1.46 s for 0.2.0. These are the median seconds of five stored steps of
 `bench/throttled 8x2 200 storm --writes 2e6 --cells 2e7 --steps 5`, in three runs each, in turn, on a quiet 32-core machine. The floor is 1.28 s.
 
 | build | runs |
 |---|---|
-| c0858a51, which is 0.2.0 | 1.46, 1.39, 1.43 |
-| 62e1cf1f | 1.39, 1.34, 1.46 |
+| c0858a51, which is 0.2.0 | 1.38, 1.37, 1.38 |
+| d36e2c29 | 1.44, 1.49, 1.42 |
 
 The other costs are on each bug's page, and most were not timed. The largest:
 
@@ -28,6 +28,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more to checkpoints under a budget that no user can set. There they miss one of 54 planted late recoveries.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and hold only the usual job to their old bounds.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
+- The tests of upgrades no longer have an old state with only one good slot.
 - The test of a first case that dies before its join has no variant in which the cases share one name. Those can still be summed.
 
 ## The bugs
@@ -92,6 +93,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [An exception in an accumulation hid the round's failure, and two steps were summed](bug-exception-hides-a-failure.md)
 - [An export gave a file's group the rights of its access list](bug-export-drops-access-list.md)
 - [An export failed after it had replaced the file](bug-export-fails-after-replacing.md)
+- [An export did not count the log of a store that had been moved](bug-export-ignores-a-moved-voter.md)
 - [An export took a restored copy together with its original](bug-export-mixes-timelines.md)
 - [After a power loss, a finished export held the earlier round](bug-export-not-durable.md)
 - [One unreadable block stopped every export](bug-export-stops-at-one-file.md)
@@ -129,6 +131,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A call raised a handler's exception, and had changed its arrays](bug-interrupted-call-changes-arrays.md)
 - [`status` overlooked a job under another of the user's groups](bug-job-under-other-group.md)
 - [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
+- [An upgrade that was killed on a full disk never resumed](bug-killed-upgrade-never-resumes.md)
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
@@ -188,13 +191,14 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A launcher with `--replace` joined whichever case was running](bug-replacement-of-the-next-case.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
 - [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
+- [Open: ranks that upgrade on one full network file system take each other's room](bug-reserve-starves-upgrade.md)
 - [A new store's reserve took the room that its state needed](bug-reserve-takes-the-states-room.md)
 - [Python: `join(resize=True)` was refused](bug-resize-as-a-flag.md)
 - [A resized launch began a later case from nothing](bug-resize-begins-a-later-case.md)
 - [A resize deleted a block's second copy before it had made a new one](bug-resize-deletes-second-copy.md)
 - [`--resize` in the command of two hosts refused a new disk](bug-resize-refuses-a-new-disk.md)
 - [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
-- [A job that had resumed with `--resize` ended its healthy ranks](bug-resized-job-ends-its-survivors.md)
+- [Open: a job that has resumed with `--resize` ends its healthy ranks](bug-resized-job-ends-its-survivors.md)
 - [Each move in a resized job stood still for half the join timeout](bug-resized-job-moves-late.md)
 - [A restart on two replaced stores went on without its checkpoint](bug-restart-on-replaced-stores.md)
 - [`restore` hung after a host had died while it was restoring](bug-restore-behind-dead-readers.md)
@@ -204,6 +208,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job that had used spares and an absorber did not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [Open in part: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
+- [Open: reinstalled seed hosts begin from nothing beside a job that is resuming](bug-resuming-job-loses-to-empty-seeds.md)
 - [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
 - [A host that returned during an election ousted running ranks](bug-return-in-an-election.md)
 - [A script that passed over its first case took the next to the other ranks](bug-script-passes-over-its-first-case.md)

@@ -15,7 +15,9 @@ mod vacancies;
 
 pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
-pub use membership::members::{has_only_promised, last_location, may_be_needed, timeline_of, upgraded_state};
+pub use membership::members::{
+    has_only_promised, last_location, may_be_needed, timeline_of, upgraded_state, voter_name,
+};
 pub use membership::restore::{RestoreError, restored_state};
 pub use vacancies::{
     Cause, Draining, Duty, Leaseholder, Move, Offer, Process, Purpose, Reply, Verdict, reserve_seeds,

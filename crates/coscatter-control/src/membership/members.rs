@@ -121,6 +121,11 @@ pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location
 }
 
+/// The name under which the store with this `id` and this state votes.
+pub fn voter_name(id: u64, saved: &[u8]) -> u64 {
+    decode_state(saved).map_or(id, |(_, members)| members.alias.name(id))
+}
+
 /// The timeline that the store with this state is held to.
 pub fn timeline_of(saved: &[u8]) -> Option<Timeline> {
     let (memory, members) = decode_state(saved).ok()?;

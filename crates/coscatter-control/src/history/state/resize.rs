@@ -23,9 +23,9 @@ impl RecoveryState {
         RecoveryState { extra_replicas: owners.iter().map(|&owner| (owner, holder)).collect(), ..self }
     }
 
-    /// Whether any of these ranks may resize the job. One that is running has its size.
+    /// Whether any of these ranks may resize the job.
     pub fn may_resize(&self) -> bool {
-        self.permissions.contains(&Permission::Resize) && !self.is_running()
+        self.permissions.contains(&Permission::Resize)
     }
 
     /// The history that the job goes on from, if any of these stores has a commit of it.

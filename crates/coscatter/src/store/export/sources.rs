@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coscatter_base::codec::{decode, decode_prefix};
 use coscatter_base::{BlockId, Outcome, Record, Round};
 use coscatter_control::history::state::{CommitId, Memory, Timeline};
-use coscatter_control::timeline_of;
+use coscatter_control::{timeline_of, voter_name};
 use coscatter_core::Label;
 use rustix::fs::OFlags;
 use std::collections::{BTreeMap, BTreeSet};
@@ -141,7 +141,7 @@ fn read_store(store: &Path, files: &mut BTreeMap<BlockId, Vec<BlockFile>>) -> io
     Ok(state::peek(&directory).and_then(|(id, saved)| {
         Some(State {
             store: store.to_owned(),
-            id,
+            id: voter_name(id, &saved),
             memory: decode_prefix(&saved).ok()?.0,
             timeline: timeline_of(&saved),
         })
