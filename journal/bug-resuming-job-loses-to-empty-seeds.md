@@ -10,4 +10,4 @@ A restarted spare also starts its ranks after 3 s, while a new history waits 1 s
 
 **No fix was tried.** A joiner whose store has commits should hold its seat, and a spare should not serve another history than that of its stores.
 
-**Test.** `known_issue_a_resuming_job_*`, in the simulator's `seats.rs`.
+**Test.** `known_issue_a_resuming_job_loses_to_seeds_on_empty_stores`, in the simulator's `seats.rs`.

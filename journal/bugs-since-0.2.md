@@ -28,6 +28,9 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more to checkpoints under a budget that no user can set. There they miss one of 54 planted late recoveries.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and hold only the usual job to their old bounds.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
+- The simulator excuses [a refusal amid a last fetch](bug-refused-amid-the-last-fetch.md), which is an open bug.
+- The chaos test makes real syncs only in the scene that cuts the power.
+- The test of a retry after a check run has one rank instead of two, and those of third copies lack a drain that is called off.
 - The tests of upgrades no longer have an old state with only one good slot.
 - The test of a first case that dies before its join has no variant in which the cases share one name. Those can still be summed.
 
@@ -182,6 +185,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
 - [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
+- [Open: a start is refused for a block that is stored during its roll call](bug-refused-amid-the-last-fetch.md)
 - [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
 - [A start that was refused had first ousted a block's last holder](bug-refused-start-ousts-a-holder.md)
 - [Reinstalled seed hosts started afresh, and ousted the live job](bug-reimaged-seeds-start-afresh.md)
@@ -258,6 +262,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A read error on an owner's file stalled its partner, though the block was in memory](bug-unreadable-file-stalls-partner.md)
 - [An unreadable last copy held up all rounds without an error](bug-unreadable-last-copy-hangs.md)
 - [An upgraded job split after a handover that 0.2.0 had logged](bug-upgrade-ignores-a-handover.md)
+- [Open: a vacated copy hides its original from a resize](bug-vacated-copy-hides-its-original.md)
 - [valgrind reported an uninitialised argument of `epoll_pwait`](bug-valgrind-and-epoll.md)
 - [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
