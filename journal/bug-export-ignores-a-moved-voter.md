@@ -8,4 +8,4 @@
 
 **Fix.** It goes by that name.
 
-**Test.** `an_export_counts_the_log_of_a_voter_whose_store_was_moved`.
+**Test.** `an_export_counts_the_log_of_a_voter_whose_store_was_moved`. At first it took blocks of a later epoch, and so accepted [a wrong answer](bug-export-trusts-stale-logs.md). Now it has those of the next round, and checks which round is taken.

@@ -84,7 +84,8 @@ impl Stores {
     }
 
     pub fn newest_with(&self, tag: u64) -> Result<Record> {
-        let mut in_doubt = self.files.values().flatten().filter(|it| self.is_in_doubt(it.id.round));
+        let horizon = self.horizon();
+        let mut in_doubt = self.files.values().flatten().filter(|it| self.is_in_doubt(it.id.round, horizon));
         if let Some(file) = in_doubt.find(|it| it.label().is_some_and(|label| label.spec.tag == tag)) {
             return Err(Error::Usage(format!(
                 "round {} has the tag {tag} and may have committed, but none of these stores has heard its outcome; \
@@ -100,13 +101,29 @@ impl Stores {
         })
     }
 
-    /// A commit is in the logs of most voters, so half of the logs can rule it out.
-    fn is_in_doubt(&self, round: Round) -> bool {
+    fn is_in_doubt(&self, round: Round, horizon: Option<Round>) -> bool {
         let (memory, last) = &self.newest;
-        let lacking = self.logs.values().filter(|&&logged| logged < round).count();
         round > last.round
             && !matches!(memory.heard.outcome(round), Some(Outcome::Failed(_)))
-            && memory.epoch.as_ref().is_none_or(|it| 2 * lacking < it.voters.len())
+            && horizon.is_none_or(|horizon| round <= horizon)
+    }
+
+    /// The last round that can have committed, if the logs show that.
+    ///
+    /// A commit is in the logs of most voters, so half of the logs can rule it out, unless they are out of date.
+    fn horizon(&self) -> Option<Round> {
+        let (memory, last) = &self.newest;
+        let epoch = memory.epoch.as_ref()?;
+        let current = self.logs.values().filter(|&&logged| logged >= last.round).count();
+        let is_ahead = |writer: Memory| {
+            writer.heard.last_commit() > last.round
+                || writer.epoch.is_some_and(|its| its.id != epoch.id && !epoch.descends_from(its.id))
+        };
+        let later = self.files.values().flatten().filter(|it| it.id.round > last.round);
+        if 2 * current < epoch.voters.len() || later.filter_map(BlockFile::writers_memory).any(is_ahead) {
+            return None;
+        }
+        self.logs.values().max().copied()
     }
 
     pub fn files_of(&self, id: BlockId) -> Vec<BlockFile> {
@@ -156,8 +173,15 @@ impl BlockFile {
 
     /// Without the writer's memory, which would add up over thousands of blocks.
     pub fn label(&self) -> Option<Label> {
-        let label = decode(&self.records().ok()?.next()?.ok()?).ok()?;
-        Some(Label { memory: Bytes::new(), ..label })
+        Some(Label { memory: Bytes::new(), ..self.whole_label()? })
+    }
+
+    fn writers_memory(&self) -> Option<Memory> {
+        Some(decode_prefix(&self.whole_label()?.memory).ok()?.0)
+    }
+
+    fn whole_label(&self) -> Option<Label> {
+        decode(&self.records().ok()?.next()?.ok()?).ok()
     }
 }
 
