@@ -19,7 +19,7 @@ A second link in place of the move of `state`: format 5 takes that for a copy, a
 
 ## Processes of earlier releases
 
-Two cases were left at first, and a third was found by reading. Now no save goes to a file that an earlier release wrote.
+Two cases were left at first, and a third was found by reading. Now no save goes to a file that an earlier release wrote, unless its writer is [known to have ended](bug-reserve-starves-upgrade.md).
 
 | case | cause | fix | test |
 |---|---|---|---|

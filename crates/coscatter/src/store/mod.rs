@@ -320,7 +320,10 @@ impl Store {
                 }
                 DiskRequest::ReleaseAnnexed => self.release_annexed(),
                 DiskRequest::DropAnnexed(blocks) => self.drop_annexed(&blocks),
-                DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
+                DiskRequest::Append(id, record) => {
+                    self.state.note_joined(&self.folder);
+                    self.files.append(&self.folder, id, record);
+                }
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);
                     sealed.push(id);

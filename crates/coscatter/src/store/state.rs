@@ -137,8 +137,9 @@ pub(super) struct StateFile {
     stays_exposed: bool,
     /// See [`reserve::is_shared`].
     is_shared: bool,
+    filling: reserve::Filling,
     /// An earlier release wrote the state, and so left no reserve, nor a sign of whether the store is shared.
-    /// No save goes to such a file.
+    /// No save goes to such a file while its writer may still run.
     is_inherited: bool,
     /// The new file takes only the room that the state needs, until the old one has given up its own.
     /// A short file tells the next start so.
@@ -172,6 +173,7 @@ impl StateFile {
         let is_inherited = predecessors::inherited_slot(&bytes).is_some();
         let state = StateFile {
             is_shared,
+            filling: reserve::Filling::of(folder, slot.saves > 0),
             is_inherited,
             is_cramped: slot.saves > 0 && bytes.len() < 2 * SLOT_BYTES,
             unfenced_saves: predecessors::unfenced_slot(&bytes).map(|it| it.saves),
@@ -270,7 +272,9 @@ impl StateFile {
         if !self.is_cramped {
             image.resize(SLOT_BYTES, 0);
         }
-        for at in [1 - self.spare, self.spare] {
+        // A torn write spoils a slot of an earlier format, so the other must be whole first.
+        let first = if self.is_inherited { self.spare } else { 1 - self.spare };
+        for at in [first, 1 - first] {
             file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
             file.sync_data()?;
         }

@@ -272,6 +272,22 @@ fn a_kill_at_any_sync_of_the_first_start_loses_nothing() {
     );
 }
 
+#[test]
+fn a_state_with_only_one_good_slot_is_upgraded_though_the_first_start_is_killed() {
+    const SLOT_BYTES: usize = 64 << 10;
+    each(RELEASED.into_iter().flat_map(|it| [(it, 0), (it, 1)]).collect(), |(release, only)| {
+        let mut before = contents(&fixture(release));
+        before.get_mut(Path::new("rank-0/state")).unwrap()[(1 - only) * SLOT_BYTES..][..SLOT_BYTES].fill(0);
+        for syncs in 0..8 {
+            let (root, mut command) = (copy_of(&before), Command::new(env::current_exe().unwrap()));
+            command.env("UPGRADE_VICTIM", "rank-0").env("UPGRADE_SYNCS", syncs.to_string());
+            assert_eq!(run_child(&mut command, root.path(), release).status.signal(), Some(libc::SIGKILL));
+            resume(root.path(), release);
+            assert_nothing_is_set_aside(root.path());
+        }
+    });
+}
+
 /// A hung process may share that file, and a write that a power loss tears could spoil its only slot.
 #[test]
 fn an_upgrade_writes_nothing_to_the_state_file_of_the_release_and_removes_it() {

@@ -129,7 +129,7 @@ fn bar_writers(file: &File) -> io::Result<()> {
 }
 
 /// A start below `number` may only hang, and then move the empty `state` aside. No file can be moved onto a folder.
-fn bar_late_moves(folder: &Folder, number: u64) -> io::Result<()> {
+pub(super) fn bar_late_moves(folder: &Folder, number: u64) -> io::Result<()> {
     for name in folder.state_names()? {
         if let StateName::Numbered(earlier) = name
             && earlier < number

@@ -5,11 +5,28 @@
 use crate::store::folder::Folder;
 use crate::store::format::SLOT_BYTES;
 use crate::store::names::RESERVE;
+use rustix::fs::OFlags;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// A state file, and the few blocks that a file system needs to record one.
 const BYTES: usize = 2 * SLOT_BYTES + (16 << 10);
+
+/// When a process may fill the reserve.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Filling {
+    AtOnce,
+    /// Until the job has joined, free room may be what other ranks have cut from their state files, which each can do only once.
+    OnceJoined,
+}
+
+impl Filling {
+    /// A start may take back the room that it has found in its reserve.
+    pub fn of(folder: &Folder, has_saves: bool) -> Filling {
+        let is_whole = || folder.open(RESERVE, OFlags::RDONLY)?.metadata().map(|it| it.len() >= BYTES as u64);
+        if !has_saves || is_whole().unwrap_or(false) { Filling::AtOnce } else { Filling::OnceJoined }
+    }
+}
 
 /// Whether this process or an earlier one has reached the store over a network.
 pub(super) fn is_shared(folder: &Folder) -> bool {
@@ -21,7 +38,7 @@ pub(super) fn mark(folder: &Folder) -> io::Result<()> {
     folder.create(RESERVE).map(drop)
 }
 
-/// Makes the reserve whole, unless it is. With no room, the file stays as it is.
+/// Makes the reserve whole, unless it is. With too little room, it takes none.
 pub(super) fn fill(folder: &Folder) -> io::Result<()> {
     let file = match folder.visit(RESERVE) {
         Ok(about) if about.st_size as u64 >= BYTES as u64 => return Ok(()),
@@ -31,7 +48,7 @@ pub(super) fn fill(folder: &Folder) -> io::Result<()> {
             None => return folder.replace(RESERVE, write),
         },
     };
-    write(&file)
+    write(&file).inspect_err(|_| _ = file.set_len(0))
 }
 
 /// Zeros would take no room on a file system that compresses.

@@ -9,6 +9,8 @@
 //!
 //! Where the lock shows that every earlier start has ended, as on a local disk, a start goes on in the same file.
 
+use super::predecessors::bar_late_moves;
+use super::reserve::Filling;
 use super::{HEADER_BYTES, StateFile, lost, newest, newest_slot, read, reserve, step, taken};
 use crate::store::folder::{Folder, Standing, deleted, keep_in_place};
 use crate::store::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
@@ -53,7 +55,7 @@ impl StateFile {
         if self.is_contested || is_apart {
             match self.move_on_with_room(folder) {
                 Err(error) if is_lost(&error) => return Err(error),
-                Err(error) if self.must_move() => {
+                Err(error) if self.must_move() && !self.is_uncontended => {
                     return Err(io::Error::other(format!(
                         "{error}, for the new state file that shuts out an earlier start on another machine"
                     )));
@@ -93,8 +95,15 @@ impl StateFile {
     pub fn keep_reserve(&self, folder: &Folder) {
         if self.is_shared {
             // Until its first save the state file has not claimed its own room, which comes first.
-            let _ =
-                if self.is_new() || self.is_cramped { reserve::mark(folder) } else { reserve::fill(folder) };
+            let must_wait = self.is_new() || self.is_cramped || self.filling == Filling::OnceJoined;
+            let _ = if must_wait { reserve::mark(folder) } else { reserve::fill(folder) };
+        }
+    }
+
+    /// Blocks are written only in an epoch, so by the first of them all ranks have saved.
+    pub fn note_joined(&mut self, folder: &Folder) {
+        if self.is_taken && std::mem::replace(&mut self.filling, Filling::AtOnce) == Filling::OnceJoined {
+            self.keep_reserve(folder);
         }
     }
 
@@ -202,7 +211,12 @@ impl StateFile {
         };
         // The number may have been used and removed while this process hung.
         let claimed = match folder.standing() {
-            Ok(Standing::Held) => open(folder).and_then(claim),
+            Ok(Standing::Held) => open(folder).and_then(claim).or_else(|error| {
+                match self.is_cramped && self.remove_abandoned(folder, last.name).is_ok() {
+                    true => open(folder).and_then(claim),
+                    false => Err(error),
+                }
+            }),
             standing => standing.and(Err(lost())),
         };
         self.is_moving = claimed.is_ok();
@@ -211,6 +225,31 @@ impl StateFile {
             folder.lock = last;
         }
         claimed
+    }
+
+    /// Frees the room of starts that never saved: their files below `last` that have no state, or that of a lower file.
+    ///
+    /// This process's new file must be there, so that none of their saves can count between the reading and the removal.
+    fn remove_abandoned(&self, folder: &Folder, last: StateName) -> io::Result<()> {
+        let (mut lower, mut abandoned) = (None, Vec::new());
+        for name in folder.state_names()?.into_iter().filter(|&it| it <= last) {
+            let bytes = read(&folder.open(&name.to_string(), OFlags::RDONLY)?)?;
+            let is_idle = match newest_slot(&bytes).map(|(_, slot)| slot.encode()) {
+                Some(image) => lower.replace(image) == lower,
+                None => is_blank(&bytes),
+            };
+            if is_idle && !bytes.is_empty() && matches!(name, StateName::Numbered(_)) {
+                abandoned.push(name);
+            }
+        }
+        // One header stays, for which earlier releases refuse the store.
+        abandoned.pop();
+        abandoned.retain(|&it| it != self.name);
+        if self.is_shared && !abandoned.is_empty() && !matches!(self.name, StateName::Numbered(_)) {
+            bar_late_moves(folder, last.next_number())?;
+        }
+        abandoned.into_iter().try_for_each(|name| folder.unlink(&name.to_string()))?;
+        folder.sync()
     }
 
     /// Fails unless the folder has the state that this process has read.

@@ -62,3 +62,23 @@ fn a_save_in_a_local_folder_that_has_not_changed_lists_nothing() {
     fs::write(folder.path().join(names::StateName::Numbered(7).to_string()), "").unwrap();
     assert_eq!(ask(&mut store, [Save("u".into())]), ["error"]);
 }
+
+/// A write that a power loss tears must leave an intact slot.
+#[test]
+fn the_first_write_of_an_upgrade_in_place_spares_the_only_slot_of_the_release() {
+    for only in [0, 1] {
+        let (folder, mut before) = (tempdir().unwrap(), takeovers::state_of_format(6));
+        ask(&mut open(folder.path()).0, [Save("old".into())]);
+        before[(1 - only) * SLOT_BYTES..][..SLOT_BYTES].fill(0);
+        fs::write(folder.path().join(names::STATE), &before).unwrap();
+        fs::write(folder.path().join(FULL), "").unwrap();
+        let mut store = start(folder.path()).unwrap();
+        store.state.is_uncontended = true;
+        store.state.take_over(&mut store.folder, &mut store.quarantine).unwrap();
+        without(libc::SYS_fdatasync, libc::EIO, || store.state.mend(&mut store.folder)).unwrap_err();
+        let after = fs::read(folder.path().join(names::STATE)).unwrap();
+        let is_spared =
+            |nth: usize| before[nth * SLOT_BYTES..].starts_with(&after[nth * SLOT_BYTES..][..SLOT_BYTES / 2]);
+        assert!(is_spared(only) && !is_spared(1 - only));
+    }
+}

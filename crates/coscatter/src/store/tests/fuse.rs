@@ -159,7 +159,7 @@ fn an_upgrade_on_a_full_disk_fences_the_earlier_release_with_room_from_its_file(
 
 #[test]
 fn an_upgrade_on_a_full_disk_resumes_after_a_kill_at_any_step() {
-    with_mounts("an_upgrade_on_a_full_disk_resumes", |root| {
+    with_mounts("an_upgrade_on_a_full_disk_resumes_after_a_kill", |root| {
         for (format, place) in [(4, "disk"), (6, "disk"), (6, "a")] {
             let case = |nth| {
                 let root = root.join(format!("{format}-{place}-{nth}"));
@@ -180,15 +180,79 @@ fn an_upgrade_on_a_full_disk_resumes_after_a_kill_at_any_step() {
     });
 }
 
-/// The failure is expected within the body, since that is left out where there are no mounts.
 #[test]
-fn known_issue_a_part_of_a_reserve_keeps_the_room_that_another_rank_has_freed() {
-    with_mounts("known_issue_a_part_of_a_reserve_keeps", |root| {
+fn a_reserve_that_cannot_be_completed_gives_its_room_back() {
+    with_mounts("a_reserve_that_cannot_be_completed", |root| {
         let [a, _, _] = mount(root, "bindfs disk");
         let mut store = open(&a).0;
         fill_disk(root, SLOT_BYTES);
         assert_eq!(ask(&mut store, [Save("new".into())]), ["saved"]);
-        let other = fs::write(root.join("disk/other"), "another rank's state");
-        assert_eq!(other.expect_err("the issue is fixed").kind(), std::io::ErrorKind::StorageFull);
+        fs::write(root.join("disk/other"), "another rank's state").unwrap();
+    });
+}
+
+#[test]
+fn an_upgraded_store_takes_no_room_for_a_reserve_before_its_job_has_joined() {
+    with_mounts("an_upgraded_store_takes_no_room", |root| {
+        mount_full_with_store(root, 6);
+        // As if other ranks had cut their old files.
+        fill_disk(root, 8 * SLOT_BYTES);
+        let mut store = open(&root.join("a/rank-0")).0;
+        let reserved = || root.join("disk/rank-0").join(names::RESERVE).metadata().unwrap().len();
+        assert_eq!(ask(&mut store, [Save("promise".into()), DiskRequest::CheckBlocks]), ["saved"]);
+        assert_eq!(reserved(), 0);
+        assert_eq!(ask(&mut store, block(1, &["a"])), ["sealed 1"]);
+        assert!(reserved() > 2 * SLOT_BYTES as u64);
+    });
+}
+
+#[test]
+fn an_upgrade_on_a_full_disk_resumes_after_many_kills_at_any_step() {
+    with_mounts("an_upgrade_on_a_full_disk_resumes_after_many", |root| {
+        for (format, nth) in [4, 6].into_iter().flat_map(|format| (0..9).map(move |nth| (format, nth))) {
+            let root = root.join(format!("{format}-{nth}"));
+            mount_full_with_store(&root, format);
+            let start = || Store::open(Place::Given(root.join("disk/rank-0")), "job").unwrap();
+            (0..10).for_each(|_| _ = takeovers::save_interrupted(start().0, nth, true, || {}));
+            let (mut store, found) = start();
+            assert!(found.saved.is_some() && !found.has_damaged);
+            assert_eq!(ask(&mut store, [Save("next".into())]), ["saved"], "{}", root.display());
+            drop(store);
+            assert_eq!(start().1.saved.unwrap(), "next");
+        }
+    });
+}
+
+fn upgrade_without_inodes(root: &Path, free: usize, has_writer_ended: bool) -> Vec<String> {
+    mount_full_with_store(root, 6);
+    fill_disk(root, 8 * SLOT_BYTES);
+    let mut remount = Command::new("mount");
+    remount.args(["--options-mode", "ignore", "-o", "remount,nr_inodes=32"]).arg(root.join("disk"));
+    assert!(remount.status().unwrap().success());
+    let file = |nth: usize| root.join(format!("disk/{nth}"));
+    assert!((0..32).any(|nth| fs::write(file(nth), "").is_err()));
+    (0..free).for_each(|nth| fs::remove_file(file(nth)).unwrap());
+    let mut store = Store::open(Place::Given(root.join("disk/rank-0")), "job").unwrap().0;
+    store.state.is_uncontended = has_writer_ended;
+    ask(&mut store, [Save("new".into())])
+}
+
+#[test]
+fn an_upgrade_needs_no_inode_if_the_last_writer_is_known_to_have_ended() {
+    with_mounts("an_upgrade_needs_no_inode", |root| {
+        for free in 0..3 {
+            let root = root.join(free.to_string());
+            assert_eq!(upgrade_without_inodes(&root, free, true), ["saved"], "{free}");
+            assert_eq!(open(&root.join("disk/rank-0")).1.saved.unwrap(), "new");
+        }
+    });
+}
+
+/// The failure is expected within the body, since that is left out where there are no mounts.
+#[test]
+fn known_issue_an_upgrade_beside_a_writer_that_may_hang_waits_for_an_inode() {
+    with_mounts("known_issue_an_upgrade_beside_a_writer", |root| {
+        assert_eq!(upgrade_without_inodes(&root.join("two"), 2, false), ["saved"]);
+        assert_eq!(upgrade_without_inodes(&root.join("none"), 0, false), ["error"], "the issue is fixed");
     });
 }
