@@ -92,11 +92,12 @@ def test_blocks_count_only_if_a_state_of_the_same_run_has_heard_them_commit(tmp_
     commit(store, 1)
     states = {it: it.read_bytes() for it in store.glob("*/state*")}
     commit(store, 2)
-    for rank, value in enumerate([2, 1]):
+    for rank, is_heard in enumerate([True, False]):
         for file in store.glob(f"rank-{rank}/state*"):
             file.write_bytes(states.get(file, b""))
-        export([store], 5, out)
-        assert list(np.load(out)) == [value] * 2
+        said = export([store], 5, out, succeeds=is_heard)
+        assert is_heard or "may have committed" in said
+        assert list(np.load(out)) == [2, 2]
     commit(other, 3)
     assert "different runs" in export([store, other], 5, out, succeeds=False)
 
