@@ -7,7 +7,7 @@
 use super::vacated::Emptying;
 use super::{Control, Output, Saver, decode_state};
 use crate::history::inventory::{Candidate, EpochSummary, Neighbours};
-use crate::history::state::{Alias, Fence, Memory, RecoveryState, Tenure};
+use crate::history::state::{Fence, Memory, RecoveryState, Tenure};
 use crate::membership::members::{Annexation, BlockRuns, SavedMembers};
 use crate::recovery::{Attempt, Message, Step};
 use coscatter_base::{AnnexedStore, BlockId, DiskRequest, Durability, OtherStore, Rank, Stop, Time, mix};
@@ -104,12 +104,10 @@ impl Control {
             return self.lock_vacated(stores);
         }
         let ((part, parts), mut strays) = (self.share(mail), self.strays(mail, stores));
-        // A rank may be on such a store's original. Only rank 0 can tell.
+        // A rank may be on such a store's original or copy. Only rank 0 can tell.
         let names = self.job_names(mail);
         strays.extend(stores.iter().filter(|store| {
-            let state = store.saved.as_deref().and_then(|saved| decode_state(saved).ok());
-            store.job.is_none_or(|job| names.contains(&job))
-                && state.is_some_and(|(_, it)| it.alias != Alias::default())
+            store.job.is_none_or(|job| names.contains(&job)) && store.saved.is_some() && !store.is_locked
         }));
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
         for store in strays {

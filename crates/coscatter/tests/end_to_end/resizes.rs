@@ -109,6 +109,20 @@ fn a_resize_finds_a_moved_store_though_a_rank_is_on_its_original() {
 }
 
 #[test]
+fn a_resize_finds_an_original_that_was_used_again_though_a_rank_is_on_its_vacated_copy() {
+    for (lost, rest) in [("c", "adb"), ("a", "cdb"), ("a", "bdc")] {
+        let machines = machines_after("abc");
+        let copied =
+            std::process::Command::new("cp").args(["-a", "b", "d"]).current_dir(machines.0.path()).status();
+        assert!(copied.unwrap().success());
+        machines.run("adc", false, |world| step(world, 1));
+        machines.run("abcd", true, |world| step(world, 2));
+        machines.lose(lost);
+        machines.run(rest, true, |world| step(world, 3));
+    }
+}
+
+#[test]
 fn once_a_resized_job_has_joined_it_can_lose_any_machine() {
     for (lost, rest) in [("a", "bce"), ("b", "cae"), ("c", "eab"), ("e", "abc")] {
         let machines = machines_after("aabbccdd");

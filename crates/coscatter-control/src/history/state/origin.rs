@@ -111,9 +111,9 @@ impl RecoveryState {
         self.alias(member.rank).after(fence, next).name(member.store)
     }
 
-    /// Whether a store with the id of that of `rank` is a copy, which has gone on in its place.
+    /// Whether a store with the id of that of `rank` is its copy or its original, and has gone on in its place or beside it.
     pub fn is_behind_copy(&self, rank: Rank, (alias, promised): (Alias, u64)) -> bool {
-        alias != self.alias(rank) && self.ranks(|it| it.promised < promised).contains(&rank)
+        alias != self.alias(rank) && self.ranks(|it| it.promised <= promised).contains(&rank)
     }
 
     /// From the recovery state of *all* ranks: the job's timeline. It is that of most running processes, or else of most stores.
