@@ -6,13 +6,15 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 
 import pytest
 from machines import Machines
 from tools import leave_out, need, run
 
 TIMEOUT = {"COSCATTER_TIMEOUT": "5s"}
-ADDRESSES = {name: f"198.18.0.{at + 1}" for at, name in enumerate(["m0", "m1", "m2", "s0", "s1", "s2"])}
+FIRST, SPARES = ["m0", "m1", "m2"], ["s0", "s1", "s2"]
+ADDRESSES = {name: f"198.18.0.{at + 1}" for at, name in enumerate(FIRST + SPARES)}
 
 
 @pytest.fixture
@@ -136,26 +138,72 @@ def test_a_job_that_has_left_the_hosts_of_all_its_seeds_meets_again(job, launch,
     job.finish()
 
 
-@pytest.mark.parametrize("stores", ["old", "empty"])
-def test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn(job, launch, stores):
-    first = ["m0", "m1", "m2"]
-    job.environment |= TIMEOUT | {"COSCATTER_SEEDS": ",".join(f"{ADDRESSES[it]}:7000" for it in first)}
-    launch(*first)
-    for name, spare in zip(first, ["s0", "s1", "s2"], strict=True):
+def replace_hosts(job: Machines, launch: Callable[..., None], count: int) -> None:
+    """Starts a job whose hosts are all seeds, and has spares take over so many of them."""
+    job.environment |= TIMEOUT | {"COSCATTER_SEEDS": ",".join(f"{ADDRESSES[it]}:7000" for it in FIRST)}
+    launch(*FIRST)
+    for name, spare in zip(FIRST[:count], SPARES, strict=False):
         job.goes_on()
         launch(spare)
         job.hear(spare, "has met the job")
         job.kill(name)
         run(*job.enter, "ip", "address", "del", f"{ADDRESSES[name]}/32", "dev", "lo")
     job.goes_on()
-    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
-    for name in first:
+    for name in FIRST[:count]:
         run(*job.enter, "ip", "address", "add", f"{ADDRESSES[name]}/32", "dev", "lo")
-        if stores == "empty":
-            shutil.rmtree(job.folder / name)
-    launch(*first)
-    job.goes_on(lambda hosts: sorted(set(hosts)) == first)
-    assert min(it["round"] for it in job.events("step")[seen:] if it["host"] in first) > last
+
+
+def reinstall(job: Machines) -> None:
+    for name in FIRST:
+        shutil.rmtree(job.folder / name)
+
+
+@pytest.mark.parametrize("stores", ["old", "empty"])
+def test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn(job, launch, stores):
+    replace_hosts(job, launch, 3)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    if stores == "empty":
+        reinstall(job)
+    launch(*FIRST)
+    job.goes_on(lambda hosts: sorted(set(hosts)) == FIRST)
+    assert min(it["round"] for it in job.events("step")[seen:] if it["host"] in FIRST) > last
+    job.finish()
+
+
+@pytest.mark.parametrize(("spares", "early"), [(3, 0), (3, 1), (3, 2), (2, 0)])
+def test_a_job_resumes_on_its_spares_though_all_its_first_hosts_start_on_empty_disks(
+    job: Machines, launch: Callable[..., None], spares: int, early: int
+) -> None:
+    replace_hosts(job, launch, spares)
+    job.kill(*FIRST, *SPARES[:spares])
+    reinstall(job)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    starts = len(job.events("start"))
+    launch(*SPARES[:early])
+    job.wait(lambda: len(job.events("start")) == starts + 2 * early, "the early spares start their ranks")
+    launch(*SPARES[early:spares], *FIRST)
+    assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["round"] > last
+    job.finish()
+
+
+def test_a_spare_serves_no_job_that_lacks_the_commits_in_its_store(
+    job: Machines, launch: Callable[..., None]
+) -> None:
+    replace_hosts(job, launch, 3)
+    job.kill(*SPARES)
+    reinstall(job)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    launch(*FIRST)
+    job.wait(lambda: job.events("step")[seen:], "a new job begins")
+    launch(*SPARES)
+    for name in SPARES:
+        job.wait(lambda it=name: job.said(it), "the spare has an answer")
+        assert "has met the job" not in job.said(name)
+        assert job.code(name) == 1 and "has commits that the job at its seeds lacks" in job.said(name)
+    job.kill(*FIRST)
+    seen = len(job.events("step"))
+    launch(*SPARES)
+    assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["round"] > last
     job.finish()
 
 

@@ -3,7 +3,7 @@
 //! It lies in the store, so that the same command resumes after a reboot. It is only a hint: the job decides who runs a rank.
 
 use coscatter::Rank;
-use coscatter::observe::{Process, read_in_store, write_in_store};
+use coscatter::observe::{Process, history_in_store, read_in_store, write_in_store};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -45,6 +45,11 @@ impl Bookmark {
             text => serde_json::from_str(&text?)?,
         };
         Ok(if saved.seeds == empty.seeds { saved } else { Bookmark { taken: saved.taken, ..empty } })
+    }
+
+    /// The history of which the taken ranks have left commits in `store`, if they have.
+    pub fn history(&self, store: &Path) -> Option<u64> {
+        self.taken.keys().find_map(|&rank| history_in_store(store, rank))
     }
 
     pub fn write(&self, store: &Path, machine: &str) -> io::Result<()> {

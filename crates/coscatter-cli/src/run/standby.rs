@@ -58,6 +58,8 @@ pub struct Standby<'a> {
     own: Vec<Rank>,
     store: PathBuf,
     bookmark: Bookmark,
+    /// That of the commits which the machine had in the stores of its taken ranks, when this launcher began.
+    history: Option<u64>,
     config: Config,
     machine: String,
     output: &'a Output,
@@ -116,7 +118,9 @@ impl<'a> Standby<'a> {
             courier.follow_next_job();
         }
         let began = Instant::now();
-        let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
+        let history = bookmark.history(&store);
+        let offer = Offer { has_commits: history.is_some(), ..courier.launchers_offer(args.ranks) };
+        let mut leases = Leaseholder::new(offer, machine.clone());
         courier.add_seeds(&bookmark.reserve_seeds);
         courier.add_seeds(&bookmark.voters);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
@@ -138,6 +142,7 @@ impl<'a> Standby<'a> {
             own: ranks,
             store,
             bookmark,
+            history,
             absence: None,
             has_closed: false,
             config,
@@ -416,6 +421,9 @@ impl<'a> Standby<'a> {
             return Ok(self.start_own(|_| true));
         }
         self.note_absence(reply);
+        if is_spare {
+            super::vetting::demand_history(reply, self.args, self.history)?;
+        }
         if is_spare && !self.is_vetted {
             self.is_vetted = super::vetting::is_spare_of(reply, self.args, &self.config)?;
         }

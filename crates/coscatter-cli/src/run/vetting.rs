@@ -27,3 +27,15 @@ pub fn is_spare_of(job: &Reply, args: &Args, config: &Config) -> Result<bool> {
         ),
     }
 }
+
+/// Fails if the spare has run ranks of the history `stored`, and the job has begun another without having heard of that.
+pub fn demand_history(job: &Reply, args: &Args, stored: Option<u64>) -> Result<()> {
+    match job.history.map(|it| it.0).zip(stored) {
+        Some((id, stored)) if id != stored && args.replace != Some(Some(id)) => bail!(
+            "this spare's store has commits that the job at its seeds lacks: that job began from nothing. To go on from those \
+             commits, end it, and start the machines that had the ranks before. To serve it all the same, give this spare \
+             an empty store, or add --replace={id:016x}"
+        ),
+        _ => Ok(()),
+    }
+}

@@ -4,6 +4,7 @@ use super::{Control, Output, Saver};
 use crate::commit::coordinator::Coordinator;
 use crate::history::inventory::Neighbours;
 use crate::history::state::{Alias, CommitId, EpochConfig, Fence, RecoveryState};
+use crate::membership::directory::Met;
 use crate::membership::fencing::{Claim, Held};
 use crate::recovery::{Attempt, Ballot, Message, News, Order, PendingConfig, Step};
 use coscatter_base::codec::decode;
@@ -301,6 +302,7 @@ impl Control {
         let Some(Attempt { inventory, .. }) = self.attempt.as_mut().filter(|_| is_stored) else { return };
         inventory.neighbours =
             if has_strays { Neighbours::Strays } else { inventory.neighbours.max(self.neighbours) };
+        inventory.has_met_commits |= self.directory.met == Met::Commits;
         blocks.iter().for_each(|&id| inventory.add_block(id));
         let Some(coordinator) = &self.coordinator else { return };
         let (topology, heard) = (coordinator.roster.topology(), &coordinator.commit_state);

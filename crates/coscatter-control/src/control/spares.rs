@@ -1,6 +1,7 @@
 //! This rank's part in a takeover by a spare.
 
 use super::{Control, Output};
+use crate::membership::directory::Met;
 use crate::vacancies::{Draining, Offer, Process, Reply, Verdict};
 use coscatter_base::{BlockId, Malformed, Rank, Round, Time};
 use coscatter_channel::Mail;
@@ -39,7 +40,10 @@ impl Control {
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.has_met_history) {
+        if offer.has_commits && !offer.stopped.is_empty() {
+            self.directory.met = Met::Commits;
+        }
+        if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.met > Met::Nothing) {
             let size = self.settings.job_config.size;
             let is_latest =
                 |it: &&Process| it.rank().0 < size && self.vacancies.heirs.is_latest(mail.now, it);

@@ -12,10 +12,13 @@ use std::time::Duration;
 
 /// The wait if no store shows that it was replaced. It gives the heirs that are up the time to be heard.
 const SHORT_WAIT: Duration = Duration::from_secs(5);
-/// The wait before a new history. A job that runs on heirs alone greets the seeds several times meanwhile.
+/// The wait before a new history. Heirs, or their launchers, greet the seeds several times meanwhile.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 /// How long a rank is kept for its latest heir, once that is no longer heard. It is loading its program, or has been lost.
 const CLAIM_LIFE: Duration = Duration::from_secs(30);
+
+const COMMITS_ELSEWHERE: &str = "all ranks are on empty stores, but another machine has come to these seeds with commits of \
+    this job. Start the job on the machines that it last had. For a fresh job, end those, and empty their stores too";
 
 #[derive(Default)]
 pub(crate) struct Heirs {
@@ -31,14 +34,36 @@ pub(crate) struct Heirs {
 }
 
 impl Heirs {
-    /// The order to wait, if these ranks would begin a new history before they could have heard of a running one.
-    pub fn listen(&mut self, now: Time, all: &RecoveryState, roster: &Roster) -> Option<Order> {
+    /// The order to wait, if these ranks would begin a new history before they could have heard of an earlier one.
+    ///
+    /// If any `has_met_commits`, they never begin one. They ask for all heirs, and stop if none comes.
+    pub fn listen(
+        &mut self,
+        now: Time,
+        (all, roster): (&RecoveryState, &Roster),
+        has_met_commits: bool,
+    ) -> Option<Order> {
         let own = &roster.member_infos()[0];
-        let may_have_heirs =
-            own.job_config.durability == Durability::Stored && !own.address.ip().is_loopback();
-        let until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
-        (may_have_heirs && now < until && all.last_epoch().is_none())
-            .then(|| Order::Defer(Vec::new(), until - now))
+        let first_until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
+        if own.job_config.durability != Durability::Stored
+            || all.last_epoch().is_some()
+            || self.limit.is_zero()
+        {
+            return None;
+        }
+        if !has_met_commits {
+            return (!own.address.ip().is_loopback() && now < first_until)
+                .then(|| Order::Defer(Vec::new(), first_until - now));
+        }
+        if now >= self.limit {
+            return Some(Order::Abort(Stop::CannotJoin { rank: own.rank, cause: COMMITS_ELSEWHERE.into() }));
+        }
+        tracing::warn!(
+            "waiting up to {:.0?} for any machine that had taken over ranks. If none comes, the job stops: {COMMITS_ELSEWHERE}",
+            self.limit - now
+        );
+        self.wanted = roster.topology().ranks().collect();
+        Some(Order::Defer(Vec::new(), self.limit - now))
     }
 
     /// The order to wait, if `order` would stop the job for stores which an heir may yet bring.

@@ -76,6 +76,7 @@ impl Leaseholder {
             ranks.iter().for_each(|&rank| self.forget(rank));
             self.duties.push_back(Duty::Take(granted.cause, ranks));
         }
+        self.offer.has_commits &= reply.history.is_none();
         self.abandoned.extend(&reply.abandoned);
         reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
         for &(rank, succession) in &reply.stopped {
@@ -159,6 +160,7 @@ impl Leaseholder {
 
     /// The process of `rank` has itself said that it joined.
     pub fn note_joined(&mut self, rank: Rank) {
+        self.offer.has_commits = false;
         self.abandoned.remove(&rank);
         self.move_of(rank).map(|it| it.id).into_iter().for_each(|id| self.finish(id));
     }

@@ -22,6 +22,8 @@ pub struct Offer {
     pub given_back: Vec<(u64, bool)>,
     /// Processes of its own that have stopped, while it is not known that their ranks have others.
     pub stopped: Vec<Process>,
+    /// Its machine's last launcher has left commits in their stores, and it has not seen the job go on since.
+    pub has_commits: bool,
 }
 
 /// Why an [`Offer`] is made.
@@ -197,6 +199,7 @@ impl Offer {
             taken: Vec::new(),
             given_back: Vec::new(),
             stopped: Vec::new(),
+            has_commits: false,
         }
     }
 

@@ -1,7 +1,8 @@
 //! A launcher's own files in a store. As for a rank's, nothing is trusted that another user can have put there.
 
 use super::entries::open_in;
-use super::path;
+use super::{path, state};
+use coscatter_base::Rank;
 use rustix::fs::{AtFlags, OFlags, renameat, unlinkat};
 use std::io::{self, Write};
 use std::path::Path;
@@ -11,7 +12,13 @@ pub fn read_in_store(store: &Path, name: &str) -> io::Result<String> {
     io::read_to_string(open_in(&path::open(store, false)?, name, OFlags::RDONLY)?)
 }
 
-/// Replaces that file, whole and durably.
+/// The history of which the folder of `rank` in `store` has a commit, if its state shows one.
+pub fn history_in_store(store: &Path, rank: Rank) -> Option<u64> {
+    let (_, saved) = state::peek(&path::open(&store.join(format!("rank-{rank}")), false).ok()?)?;
+    coscatter_control::committed_history(&saved).map(|it| it.0)
+}
+
+/// Replaces the file `name` in the folder `store`, whole and durably.
 pub fn write_in_store(store: &Path, name: &str, text: &str) -> io::Result<()> {
     let folder = path::open(store, false)?;
     let draft =

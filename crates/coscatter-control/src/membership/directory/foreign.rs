@@ -33,6 +33,26 @@ pub(super) struct Provenance {
     epoch: Option<(EpochId, u64)>,
 }
 
+/// The most that this process has heard of the stores of others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Met {
+    Nothing,
+    /// One has been in an epoch.
+    History,
+    /// One has commits, and its process or its launcher is waiting to resume the job.
+    Commits,
+}
+
+impl Provenance {
+    fn shows(&self) -> Met {
+        match self.epoch {
+            _ if !self.given.is_empty() => Met::Commits,
+            Some(_) => Met::History,
+            None => Met::Nothing,
+        }
+    }
+}
+
 /// How this process's store stands to the running ranks that it has heard from.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Kinship {
@@ -152,7 +172,7 @@ impl Directory {
 
     /// Notes a process of another timeline, or with a commit which this rank's epoch did not begin with, for [`Directory::answer`].
     pub(super) fn note_store(&mut self, claim: &Claim, theirs: &Provenance) {
-        self.has_met_history |= theirs.epoch.is_some() || !theirs.given.is_empty();
+        self.met = self.met.max(theirs.shows());
         let is_mixed = self.vetting.is_other_timeline(theirs.timeline);
         let is_apart = |epoch: &Epoch| is_mixed || theirs.given.iter().any(|&it| !epoch.may_have(it));
         self.vetting.unanswered =

@@ -17,7 +17,7 @@ pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, SeatPost};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;
-pub(crate) use foreign::{Standing, Vetting};
+pub(crate) use foreign::{Met, Standing, Vetting};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -136,8 +136,7 @@ pub(crate) struct Directory {
     pub store: StoreKind,
     pub may_resize: bool,
     has_met_other_size: bool,
-    /// A rank has greeted this one from a store that has been in an epoch.
-    pub has_met_history: bool,
+    pub met: Met,
     pub vetting: Vetting,
     asking: Box<Asking>,
     stranger: Option<strangers::Stranger>,
@@ -193,7 +192,7 @@ impl Directory {
             store: StoreKind::Either,
             may_resize: false,
             has_met_other_size: false,
-            has_met_history: false,
+            met: Met::Nothing,
             vetting: Vetting::default(),
             asking: Box::default(),
             stranger: None,

@@ -217,19 +217,18 @@ fn a_job_that_has_resumed_keeps_its_seats_against_seeds_on_empty_stores() {
 }
 
 #[test]
-#[should_panic(expected = "the job's commit has been dropped in silence")]
-fn known_issue_a_resuming_job_loses_to_seeds_on_empty_stores() {
-    let (trial, members) = start_at_the_seeds_during_a_resume(2);
-    let runs_from_nothing = |&pid: &Pid| {
-        let process = &trial.job.processes[pid];
-        process.caller.has_joined && process.exit.is_none() && trial.last_commit(pid).is_none()
-    };
-    let stops = Vec::from_iter(members.into_iter().map(|pid| trial.stop_of(pid)));
-    let is_told = stops.iter().any(|stop| matches!(stop, Some(Stop::Forked { .. })));
-    assert!(
-        is_told || !trial.newest().iter().all(runs_from_nothing),
-        "the job's commit has been dropped in silence: {stops:?}"
-    );
+fn seeds_on_empty_stores_begin_no_history_beside_a_job_that_is_resuming() {
+    for ranks in [1, 2] {
+        let (mut trial, _) = start_at_the_seeds_during_a_resume(ranks);
+        trial.pass(ms(15_000));
+        for pid in trial.newest() {
+            assert!(
+                !trial.job.processes[pid].caller.has_joined,
+                "the job's commit has been dropped in silence"
+            );
+            assert!(matches!(trial.stop_of(pid), Some(Stop::CannotJoin { .. })), "{:?}", trial.stop_of(pid));
+        }
+    }
 }
 
 #[test]
