@@ -72,7 +72,11 @@ fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit
             (0..2).for_each(|pid| hung.job.kill(pid));
             // Unless the job has gone on with the woken originals, the error's advice must work.
             let has_gone_on = |trial: &Trial| (0..3).all(|pid| misses_nobody(trial, pid));
-            for mut trial in [trial, hung].into_iter().filter(|trial| !has_gone_on(trial)) {
+            for mut trial in [trial, hung] {
+                if has_gone_on(&trial) {
+                    trial.commit_among(&[0, 1, 2]);
+                    continue;
+                }
                 if matches!(stop, Stop::Copied { .. }) {
                     restore(&mut trial.job);
                 } else {
@@ -224,6 +228,7 @@ fn originals_that_wake_after_a_restore_neither_join_the_restored_job_nor_change_
                     pids.iter().all(|&pid| trial.stop_of(pid).is_none()) && last_commit(&trial) == commit
                 );
                 assert!((1..3).all(|pid| trial.stop_of(pid).is_some()));
+                trial.commit_among(&pids);
             }
             None => assert!(pids.iter().all(|&pid| !trial.job.processes[pid].caller.has_joined)),
         }
