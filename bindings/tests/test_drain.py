@@ -201,13 +201,19 @@ def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those
     cluster.go_on()
     for host in (0, 2, 4):
         cluster.add(f"--node={host}", "--resize", "--replace")
-    for name in (refused := ["m1", "m3", "m5", "m6", "m7"]):
+    for name in (refused := ["m5", "m6", "m7"]):
         assert cluster.code(name) == 1 and "2 of the job's 5 voters" in cluster.said(name)
+    for name in (survivors := ["m1", "m3"]):
+        assert cluster.commands[name].poll() is None and "2 of the job's 5 voters" not in cluster.said(name)
+    for name in survivors:
+        cluster.commands[name].terminate()
+    for name in survivors:
+        cluster.code(name)
     cluster.hosts = 3
     for host, name in enumerate(away):
         (cluster.folder / name).rename(cluster.folder / f"m{cluster.machines}")
         cluster.add(f"--node={host}", "--resize")
-    assert {name for name in cluster.commands if cluster.code(name) != 0} == {*away, *refused}
+    assert {name for name in cluster.commands if cluster.code(name) != 0} == {*away, *refused, *survivors}
     assert "back at the checkpoint" in cluster.said("m8")
     assert digests(cluster.said("m8")) == digests(run(*cluster.storm))
 

@@ -56,7 +56,7 @@ def test_of_two_open_worlds_the_second_does_not_begin_afresh(tmp_path):
 
 
 @pytest.mark.parametrize("is_running", [True, False])
-def test_the_option_may_stay_in_the_command_of_two_hosts_when_a_disk_is_replaced(tmp_path, is_running):
+def test_two_hosts_with_the_option_take_a_new_disk_only_while_the_job_runs(tmp_path, is_running):
     def start_again():
         job.kill("m0", "m1")
         for node in 0, 1:
@@ -69,5 +69,12 @@ def test_the_option_may_stay_in_the_command_of_two_hosts_when_a_disk_is_replaced
         job.goes_on()
         job.kill("m1")
         run("rm", "-r", tmp_path / "m1")
-        job.boot(1) if is_running else start_again()
+        if is_running:
+            job.boot(1)
+        else:
+            start_again()
+            for name in "m0", "m1":
+                assert job.code(name) == 1 and "2 of the job's 4 voters" in job.said(name)
+            job.options = []
+            start_again()
         job.finish()

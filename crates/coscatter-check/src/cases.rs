@@ -323,8 +323,8 @@ fn flawed() -> Vec<Case> {
 /// With a quorum of the last voters' stores, all of them written, and joint quorums meanwhile, rival starts never both go on and lose no commit.
 fn resized() -> Vec<Case> {
     use resize::Flaw::{
-        CopyKeepsName, FalseLoss, HalfSuffices, NoJointMajority, UnrecordedSuccessor, UnseenSuccessor,
-        UnwrittenAnnex, WitnessSuffices,
+        CopyKeepsName, FalseLoss, FalseLossInResizes, HalfSuffices, NoJointMajority, UnrecordedSuccessor,
+        UnseenSuccessor, UnwrittenAnnex, WitnessSuffices,
     };
     let run = |ranks, stores, sizes, starts, votes| resize::Bounds {
         ranks,
@@ -337,6 +337,7 @@ fn resized() -> Vec<Case> {
         flaw: None,
     };
     let cut_off = |bounds| resize::Bounds { flaw: Some(FalseLoss { is_declared: false }), ..bounds };
+    let resizing = |bounds| resize::Bounds { flaw: Some(FalseLossInResizes), ..bounds };
     let handed_over = resize::Bounds { hands_over: true, ..run(3, 4, &[2], 3, 2) };
     let copied = resize::Bounds { has_copy: true, ..run(3, 4, &[2, 3], 2, 1) };
     let case = |size, bounds, expect| Case { claim: "resized", size, model: Model::Resize(bounds), expect };
@@ -348,6 +349,8 @@ fn resized() -> Vec<Case> {
         (Size::Small, run(2, 3, &[2], 2, 2), &[Path::Declared]),
         (Size::Small, cut_off(run(3, 5, &[2, 3], 2, 2)), &[Path::Shrunk]),
         (Size::Small, cut_off(run(2, 4, &[1, 2], 2, 2)), &[Path::Shrunk]),
+        (Size::Small, resizing(run(3, 5, &[2, 3], 2, 2)), &[Path::Shrunk]),
+        (Size::Small, resizing(run(2, 4, &[1, 2], 2, 2)), &[Path::Shrunk]),
         (Size::Small, cut_off(handed_over), &[Path::Shrunk]),
         (Size::Large, resize::Bounds { starts: 2, sizes: &[2, 3], ..handed_over }, shrinks),
         (Size::Small, resize::Bounds { flaw: Some(UnrecordedSuccessor), ..handed_over }, &[Path::Shrunk]),

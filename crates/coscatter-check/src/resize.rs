@@ -43,6 +43,8 @@ pub(crate) enum Flaw {
     CopyKeepsName,
     /// The user's: the stores that a start lacks are only cut off, so no two starts share a store. They may be declared lost.
     FalseLoss { is_declared: bool },
+    /// The same, and every start declares them lost. But every start may resize too.
+    FalseLossInResizes,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +69,7 @@ impl Bounds {
             self.flaw,
             Some(
                 Flaw::FalseLoss { .. }
+                    | Flaw::FalseLossInResizes
                     | Flaw::UnseenSuccessor
                     | Flaw::UnrecordedSuccessor
                     | Flaw::CopyKeepsName
@@ -84,6 +87,10 @@ impl Bounds {
 
     fn store_name(&self, store: u8) -> u64 {
         if self.flaw == Some(Flaw::CopyKeepsName) { self.store_id(store) } else { u64::from(store) + 1 }
+    }
+
+    fn always_resizes(&self) -> bool {
+        self.flaw == Some(Flaw::FalseLossInResizes)
     }
 
     fn may_declare(&self) -> bool {
@@ -277,7 +284,9 @@ impl Job {
         // There are no blocks here, so all ranks catch up at once.
         let mut tenure = Tenure::default();
         memory.epoch.iter().for_each(|it| _ = tenure.add(it.number, it.id));
-        let mut state = RecoveryState::of(rank, memory, last_yes, !is_witness, &[]);
+        let running = memory.epoch.clone().filter(|_| is_witness && bounds.always_resizes());
+        let mut state =
+            RecoveryState::of(rank, memory, last_yes, !is_witness, &[]).running(running.as_ref(), None);
         if bounds.is_copy(store) && place == Some(0) {
             state = state.with_store(&[], Origin { fence: Fence::Copied, ..Origin::default() }, None);
         } else if bounds.is_copy(store) {
@@ -328,6 +337,10 @@ impl Job {
         let adopt = |all: &RecoveryState| {
             all.adopt(&job_config, &member_infos, history::Epoch { size, ..next.clone() }, false)
         };
+        if bounds.always_resizes() {
+            let missing = all.missing_stores(&member_infos, member_infos.len());
+            all = all.declaring(missing);
+        }
         match adopt(&all) {
             Ok(epoch_config) => Some((epoch_config, false)),
             Err(Stop::StoresMissing { stores, .. }) if bounds.may_declare() => {
@@ -353,7 +366,7 @@ impl Job {
         let sizes = if usize::from(self.starts) < bounds.starts { bounds.sizes } else { &[] };
         for ranks in subsets(usable).filter(|it| sizes.contains(&it.count_ones())) {
             let others = self.among(usable & !ranks, |store| store.promised > 0);
-            for may_resize in [false, true] {
+            for may_resize in [false, true].into_iter().filter(|&it| it || !bounds.always_resizes()) {
                 steps.extend(subsets(others).map(|annexed| Step::Start { ranks, annexed, may_resize }));
             }
         }

@@ -174,6 +174,10 @@ impl Attempt {
             Stop::StoresMissing { stores, .. } if all.is_running() => {
                 self.look_before(all, Order::Dismiss(all.newest_among(&stores.ranks), stop))
             }
+            Stop::NoMajority { .. } if all.is_running() => {
+                let newcomers = all.newest_among(&Vec::from_iter(self.roster.topology().ranks()));
+                self.look_before(all, Order::Dismiss(newcomers, stop))
+            }
             _ => self.look_before(all, Order::Abort(stop)),
         }
     }

@@ -264,7 +264,7 @@ impl Control {
         let last_yes = self.last_yes.or(parting_yes.filter(is_last).map(|(_, round)| round));
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
-            .resizing(self.directory.may_resize)
+            .resizing(self.directory.may_resize && self.coordinator.is_none())
             .declaring(self.declared.clone())
             .expecting(&self.successors)
             .known_as(me, self.alias)

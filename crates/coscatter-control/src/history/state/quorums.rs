@@ -71,15 +71,20 @@ impl RecoveryState {
     }
 
     /// Fails unless a resize has most stores of each of those quorums. No declaration helps it.
+    ///
+    /// A start that only `returns` ranks to a running job resizes nothing, so the half without the last is enough.
     pub(super) fn demand_majorities(
         &self,
         old: &Epoch,
         memory: &Memory,
         holders: &[MemberInfo],
+        returns: bool,
     ) -> Result<(), Stop> {
         let mut quorums = self.quorums(old, memory, holders).into_iter();
         quorums
-            .find(|(quorum, found)| 2 * found.len() <= quorum.stores.len())
+            .find(|(quorum, found)| {
+                2 * found.len() <= quorum.stores.len() && !(returns && quorum.is_met_by(found))
+            })
             .map_or(Ok(()), |it| Err(no_majority(it)))
     }
 

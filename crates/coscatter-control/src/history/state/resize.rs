@@ -7,7 +7,7 @@ use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Permission, RecoverySta
 use coscatter_base::{Durability, EpochId, JobConfig, MemberInfo, Rank, Stop};
 
 impl RecoveryState {
-    /// The recovery state of a rank that was started with `COSCATTER_RESIZE`, or not.
+    /// The recovery state of a rank that is joining with `COSCATTER_RESIZE`, or not.
     pub fn resizing(mut self, may_resize: bool) -> RecoveryState {
         self.permissions.extend(may_resize.then_some(Permission::Resize));
         self
@@ -71,10 +71,8 @@ impl RecoveryState {
             return Err(Stop::OtherSize { stored: old.size, size: next.size });
         }
         let adopted = all.adopt_in_place(job_config, holders, next, trusting);
-        let goes_on_unasked =
-            || !is_resized && adopted.is_ok() && all.demand_quorums(old, &branch.memory, holders).is_ok();
-        if self.may_resize() && !goes_on_unasked() && matches!(adopted, Ok(_) | Err(Stop::LogLost { .. })) {
-            all.demand_majorities(old, &branch.memory, holders)?;
+        if self.may_resize() && matches!(adopted, Ok(_) | Err(Stop::LogLost { .. })) {
+            all.demand_majorities(old, &branch.memory, holders, !is_resized && self.is_running())?;
         }
         let mut adopted = adopted?;
         let epoch = &mut adopted.epoch;

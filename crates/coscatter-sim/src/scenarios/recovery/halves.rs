@@ -59,8 +59,7 @@ fn a_survivor_does_not_vouch_for_most_voters_that_nobody_has_declared_lost_and_w
 }
 
 #[test]
-#[should_panic(expected = "the survivor has stopped")]
-fn known_issue_ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused() {
+fn ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused() {
     let mut trial = job(&[0, 1, 2], 2);
     let stores = trial.power_off();
     trial.job.may_resize = true;
@@ -70,7 +69,23 @@ fn known_issue_ranks_that_may_resize_wait_like_any_others_while_most_voters_are_
     let newcomers = [0, 1].map(|rank| trial.start_afresh(rank, rank as usize));
     trial.pass(ms(10_000));
     assert_eq!(trial.stop_of(pids[2]), None, "the survivor has stopped");
-    missing(trial.stop_of(newcomers[0]), &[0, 1]);
+    newcomers
+        .iter()
+        .for_each(|&it| assert_eq!(trial.stop_of(it), Some(Stop::NoMajority { found: 1, voters: 3 })));
+    pids[..2].iter().for_each(|&pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    trial.commit_among(&trial.newest());
+}
+
+#[test]
+fn a_start_that_may_resize_needs_most_voters_at_the_same_size_too_whatever_is_declared() {
+    let mut trial = job(&[0, 0, 1, 1], 0);
+    let stores = trial.power_off();
+    let second = [&[empty(1), empty(2)], &stores[2..]].concat();
+    trial.job.declared = Some(missing(Some(trial.refuse(&second)), &[0, 1]));
+    trial.job.may_resize = true;
+    for half in [second, [&stores[..2], &[empty(3), empty(4)]].concat()] {
+        assert_eq!(trial.refuse(&half), Stop::NoMajority { found: 2, voters: 4 });
+    }
 }
 
 #[test]
