@@ -6,6 +6,6 @@
 
 **Cause.** The strict majority of a resize was asked of every start that had the option.
 
-**Fix.** It is asked where the size changes. Any other start goes on with the usual quorums.
+**Fix.** Ranks that return to a running job need only the usual quorum. At first that held for any start of the same size, which [weakened a promise](bug-declaration-splits-a-resizing-job.md).
 
-**Test.** `test_the_option_may_stay_in_the_command_of_two_hosts_when_a_disk_is_replaced`.
+**Test.** `test_two_hosts_with_the_option_take_a_new_disk_only_while_the_job_runs`.

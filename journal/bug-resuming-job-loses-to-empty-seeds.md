@@ -1,13 +1,23 @@
-# Open: reinstalled seed hosts begin from nothing beside a job that is resuming
+# Reinstalled seed hosts began from nothing beside a job that was resuming
 
 **Found by** a test of [the rule for seats](seats.md), in 7 of 7 runs. It was so before that rule too.
 
-**How it shows.** Spares have replaced all three seeds' hosts, and then lose power. All six machines run their commands again, the first three on empty disks.
-Those commit from step 1, and the machines with the job's stores become their spares. Nobody stops as *forked*. If the old job commits once before the seeds' hosts start, it goes on.
+**How it showed.** Spares had replaced the seeds' hosts, and then lost power. All machines ran their commands again, the first three on empty disks.
+Those committed from step 1, and the machines with the job's stores became their spares. Nobody stopped as *forked*. Two spares were enough for that.
 
-**Cause,** by reading. Only a rank that has joined holds its seat and greets the seeds. One that is joining loses by age to one on an empty store.
-A restarted spare also starts its ranks after 3 s, while a new history waits 1 s.
+**Cause.** Ranks on empty stores took no notice of a launcher that offered the ranks which it last had. If those had started already, they lost their seats by age, and nobody remembered them.
+A restarted spare then took any job at its seeds for its own.
 
-**No fix was tried.** A joiner whose store has commits should hold its seat, and a spare should not serve another history than that of its stores.
+**Fix.** A launcher's offer says whether its noted ranks have commits in their stores, as a rank's greeting always did. Whoever hears either says so at the roll call.
+Ranks that are all on empty stores then begin no history. They ask for [the heirs](bug-resume-ignores-spares.md), whose processes are the newer, and stop as *cannot join* if none comes.
+A spare that comes too late stops with the reason, and keeps its note, so that the old job can still resume.
 
-**Test.** `known_issue_a_resuming_job_loses_to_seeds_on_empty_stores`, in the simulator's `seats.rs`.
+**Not chosen.** A joiner with commits could hold its seat. But a lost host that reboots is such a joiner too, and would hold up the spare that has its lease.
+
+**Tests.** `test_a_job_resumes_on_its_spares_though_all_its_first_hosts_start_on_empty_disks` and `test_a_spare_serves_no_job_that_lacks_the_commits_in_its_store` with real processes. All five cases failed before.
+The simulator has `seeds_on_empty_stores_begin_no_history_beside_a_job_that_is_resuming`.
+
+**Cost.** A fresh job needs empty stores on its spares too, if those have run ranks. Offers and answers to a roll call are a byte longer.
+The reinstalled hosts' launchers exit as superseded, and take their ranks back if they are run again.
+
+**What stays.** Hosts that [hear from no machine of the job](bug-silent-beacons.md#still-open) still begin from nothing.

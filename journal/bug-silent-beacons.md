@@ -13,5 +13,17 @@ The test of the fix then found that a waiting seed is on no roll. So it kept the
 
 **Cost.** Up to twenty dials a second at each seed. A leftover of such a job must be killed before a new run can begin there, as a warning says.
 
-**Still open.** The new ranks may hear no voter at all, as behind a cut. They then begin from nothing, and win if the old job lacks a rank when the two meet. Its ranks stop as *forked*, with their stores whole.
-Its hung leftovers would look just the same: `known_issue_a_job_that_lacks_a_rank_gives_way_to_a_history_that_began_unheard`.
+## Still open
+
+The new ranks may hear neither a voter nor [a launcher](bug-resuming-job-loses-to-empty-seeds.md), because those are cut off or down. They then begin from nothing, and win if the old job lacks a rank when the two meet.
+Its ranks stop as *forked*, and its spares refuse to serve. Their stores stay whole. The test is `known_issue_a_job_that_lacks_a_rank_gives_way_to_a_history_that_began_unheard`.
+
+**No rule can prevent the second history.** Take two runs in which the seeds' hosts start with the same commands, on empty disks, and hear from nobody else.
+
+1. It is the job's first start. It must commit, with no spare in sight.
+2. The job has moved to other machines, which are cut off.
+
+The new ranks read the same bytes in both, so they commit in 2 too. A longer wait only needs a longer cut. It takes a word from outside: `--resize` in the command forbids a new history.
+
+**Nor can one always pick the right history when they meet.** Both have given commits, so one must stop. In a third run, the operator has given up the hung job of 2, and has begun afresh on purpose.
+Every process sees the same as in 2, but now the younger is the one that is wanted. So the loser stops with an error and keeps its stores, and the operator can start either.
