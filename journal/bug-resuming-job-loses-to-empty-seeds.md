@@ -17,7 +17,10 @@ A spare that comes too late stops with the reason, and keeps its note, so that t
 **Tests.** `test_a_job_resumes_on_its_spares_though_all_its_first_hosts_start_on_empty_disks` and `test_a_spare_serves_no_job_that_lacks_the_commits_in_its_store` with real processes. All five cases failed before.
 The simulator has `seeds_on_empty_stores_begin_no_history_beside_a_job_that_is_resuming`.
 
-**Cost.** A fresh job needs empty stores on its spares too, if those have run ranks. Offers and answers to a roll call are a byte longer.
+**Cost.** A fresh job needs empty stores on its spares too, if those have run ranks. Offers are a byte longer.
 The reinstalled hosts' launchers exit as superseded, and take their ranks back if they are run again.
+
+**On the way.** The first form added a byte to every answer to a roll call. With that timing, `a_death_is_heard_within_1_s_at_other_times_while_44_ranks_send_to_a_link_of_1_mbit` heard three kills after 1.2 to 1.9 s.
+Now only a rank that has something to say sends more. That does not cure [the late news](bug-43-news-behind-bulk.md), which is a known issue.
 
 **What stays.** Hosts that [hear from no machine of the job](bug-silent-beacons.md#still-open) still begin from nothing.

@@ -50,12 +50,7 @@ impl Control {
             Step::MembershipCheck if all.has_epoch_for_all() => {
                 return Some(Order::CallOff(self.rule_on_seats(now, &all)));
             }
-            Step::MembershipCheck
-                if let Some(wait) =
-                    self.vacancies.heirs.listen(now, (&all, &roster), attempt.inventory.has_met_commits) =>
-            {
-                wait
-            }
+            Step::MembershipCheck if let Some(wait) = self.vacancies.heirs.listen(now, &all, &roster) => wait,
             Step::MembershipCheck => match all.handover(next.clone(), attempt.named()) {
                 Some(handover) => attempt.admit(&all, id, all.last_commit_state()?, Some(handover)),
                 None => all.stragglers(member_infos).map_or(Order::Seal, send_off),

@@ -265,6 +265,7 @@ impl Control {
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
             .resizing(self.directory.may_resize && self.coordinator.is_none())
+            .aware_of_commits(self.directory.met == Met::Commits && self.memory.epoch.is_none())
             .declaring(self.declared.clone())
             .expecting(&self.successors)
             .known_as(me, self.alias)
@@ -302,7 +303,6 @@ impl Control {
         let Some(Attempt { inventory, .. }) = self.attempt.as_mut().filter(|_| is_stored) else { return };
         inventory.neighbours =
             if has_strays { Neighbours::Strays } else { inventory.neighbours.max(self.neighbours) };
-        inventory.has_met_commits |= self.directory.met == Met::Commits;
         blocks.iter().for_each(|&id| inventory.add_block(id));
         let Some(coordinator) = &self.coordinator else { return };
         let (topology, heard) = (coordinator.roster.topology(), &coordinator.commit_state);

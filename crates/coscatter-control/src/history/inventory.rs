@@ -63,8 +63,6 @@ enum Rounds {
 pub(crate) struct Inventory {
     /// The most that any rank has seen.
     pub neighbours: Neighbours,
-    /// Some rank has heard that the job is starting again on a store with commits.
-    pub has_met_commits: bool,
     candidates: BTreeMap<u64, Candidate>,
     /// By round: the owners whose blocks have been verified somewhere.
     blocks: BTreeMap<(Rounds, EpochId), BTreeSet<Rank>>,
@@ -104,7 +102,6 @@ impl Inventory {
 
     pub fn merge(&mut self, other: Inventory) {
         self.neighbours = self.neighbours.max(other.neighbours);
-        self.has_met_commits |= other.has_met_commits;
         other.candidates.into_values().for_each(|candidate| self.add_candidate(candidate));
         other
             .blocks

@@ -36,13 +36,8 @@ pub(crate) struct Heirs {
 impl Heirs {
     /// The order to wait, if these ranks would begin a new history before they could have heard of an earlier one.
     ///
-    /// If any `has_met_commits`, they never begin one. They ask for all heirs, and stop if none comes.
-    pub fn listen(
-        &mut self,
-        now: Time,
-        (all, roster): (&RecoveryState, &Roster),
-        has_met_commits: bool,
-    ) -> Option<Order> {
+    /// If any has heard of commits, they never begin one. They ask for all heirs, and stop if none comes.
+    pub fn listen(&mut self, now: Time, all: &RecoveryState, roster: &Roster) -> Option<Order> {
         let own = &roster.member_infos()[0];
         let first_until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
         if own.job_config.durability != Durability::Stored
@@ -51,7 +46,7 @@ impl Heirs {
         {
             return None;
         }
-        if !has_met_commits {
+        if !all.has_met_commits() {
             return (!own.address.ip().is_loopback() && now < first_until)
                 .then(|| Order::Defer(Vec::new(), first_until - now));
         }

@@ -8,7 +8,7 @@
 //! asks for that block's stores again.
 
 use super::ancestry::{Account, Branch};
-use super::{CommitId, Epoch, Fence, Memory, Permission, RecoveryState};
+use super::{CommitId, Epoch, Fence, Memory, Proviso, RecoveryState};
 use coscatter_base::{CommitState, EpochId, LostStores, MemberInfo, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -154,7 +154,7 @@ impl RecoveryState {
     }
 
     pub(super) fn is_declared(&self, stores: &LostStores) -> bool {
-        self.permissions.iter().any(|it| matches!(it, Permission::DoWithout(lost) if lost.covers(stores)))
+        self.provisos.iter().any(|it| matches!(it, Proviso::DoWithout(lost) if lost.covers(stores)))
     }
 
     /// Whether one of these `ranks` is on a store that the job may have had before another took its place.

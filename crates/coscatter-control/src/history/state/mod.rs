@@ -158,13 +158,15 @@ impl Memory {
     }
 }
 
-/// What an operator has allowed some rank.
+/// What some rank has been told, and holds for the whole start.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Permission {
+enum Proviso {
     /// `COSCATTER_RESIZE`.
     Resize,
     /// `COSCATTER_LOST`.
     DoWithout(LostStores),
+    /// A store that may not be on the roll has commits.
+    CommitsElsewhere,
 }
 
 /// What some ranks know together. Nothing is chosen on the way up the tree, so the order of merging does not matter.
@@ -184,7 +186,7 @@ pub struct RecoveryState {
     promised_logs: Vec<EpochId>,
     /// The epochs of the very processes on the roll, which each of these ranks serves or has promised.
     shared: Vec<EpochId>,
-    permissions: Vec<Permission>,
+    provisos: Vec<Proviso>,
     /// The stores that no rank has as its own, each with the number under which it is counted like one.
     annexed: Vec<(Rank, u64)>,
     /// The ranks whose stores were once copies.
@@ -270,6 +272,17 @@ impl RecoveryState {
         RecoveryState { shared: epochs.collect(), ..self }
     }
 
+    /// The recovery state of a rank on an empty store that `has_heard` of commits in another, or of any other rank.
+    pub fn aware_of_commits(mut self, has_heard: bool) -> RecoveryState {
+        self.provisos.extend(has_heard.then_some(Proviso::CommitsElsewhere));
+        self
+    }
+
+    /// Whether any of these ranks has heard so.
+    pub fn has_met_commits(&self) -> bool {
+        self.provisos.contains(&Proviso::CommitsElsewhere)
+    }
+
     /// The number for the next epoch.
     pub fn next_number(&self) -> u64 {
         let by_ranks = self.accounts.iter().map(|(account, _)| account.promised);
@@ -311,7 +324,7 @@ impl RecoveryState {
             }
         }
         self.logs.extend(other.logs);
-        unite(&mut self.permissions, other.permissions);
+        unite(&mut self.provisos, other.provisos);
         self.annexed.extend(other.annexed);
         self.aliases.extend(other.aliases);
         self.promised_logs.extend(other.promised_logs);

@@ -10,7 +10,7 @@
 //! Invariant: unless a declaration is false, of two starts that hold no store in common at most one goes on.
 //! journal/two-halves.md has the rules that fail.
 
-use super::{Epoch, Fence, Memory, Permission, Quorum, RecoveryState};
+use super::{Epoch, Fence, Memory, Proviso, Quorum, RecoveryState};
 use coscatter_base::{EpochId, LostStores, MemberInfo, Rank, Stop};
 use std::collections::BTreeSet;
 
@@ -39,7 +39,7 @@ impl Quorum {
 impl RecoveryState {
     /// The recovery state of a rank that was started with this `COSCATTER_LOST`.
     pub fn declaring(mut self, lost: impl IntoIterator<Item = LostStores>) -> RecoveryState {
-        self.permissions.extend(lost.into_iter().map(Permission::DoWithout));
+        self.provisos.extend(lost.into_iter().map(Proviso::DoWithout));
         self
     }
 

@@ -3,13 +3,13 @@
 //! A start that may resize, or has *annexed* stores that are no rank's own, finds its voters by their stores. `quorums`
 //! says how many it needs. journal/resize-model.md has the rules that fail.
 
-use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Permission, RecoveryState};
+use super::{Ancestor, Epoch, EpochConfig, Fence, Memory, Proviso, RecoveryState};
 use coscatter_base::{Durability, EpochId, JobConfig, MemberInfo, Rank, Stop};
 
 impl RecoveryState {
     /// The recovery state of a rank that is joining with `COSCATTER_RESIZE`, or not.
     pub fn resizing(mut self, may_resize: bool) -> RecoveryState {
-        self.permissions.extend(may_resize.then_some(Permission::Resize));
+        self.provisos.extend(may_resize.then_some(Proviso::Resize));
         self
     }
 
@@ -25,7 +25,7 @@ impl RecoveryState {
 
     /// Whether any of these ranks may resize the job.
     pub fn may_resize(&self) -> bool {
-        self.permissions.contains(&Permission::Resize)
+        self.provisos.contains(&Proviso::Resize)
     }
 
     /// The history that the job goes on from, if any of these stores has a commit of it.

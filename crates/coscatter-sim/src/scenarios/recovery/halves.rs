@@ -72,7 +72,10 @@ fn ranks_that_may_resize_wait_like_any_others_while_most_voters_are_refused() {
     newcomers
         .iter()
         .for_each(|&it| assert_eq!(trial.stop_of(it), Some(Stop::NoMajority { found: 1, voters: 3 })));
-    pids[..2].iter().for_each(|&pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    for (rank, &pid) in pids[..2].iter().enumerate() {
+        let store = trial.job.processes[pid].disk.image.clone();
+        trial.start_on(rank, &store);
+    }
     trial.commit_among(&trial.newest());
 }
 
