@@ -14,6 +14,6 @@ Either of them could otherwise go on with the lost host. So the successor must g
 2. A successor agrees if it has begun no epoch and promised no higher one. It drops the attempt and saves that number. Its store never again counts in a quorum up to it.
 3. The voter remembers that in memory, and counts the store as found. It does so only in the named epoch's quorum, and only while no store of the start has promised a higher number. The joint quorums stay whole.
 
-Two starts that both count the store need the old quorum too, so they meet. The model has not checked this.
+Two starts that both count the store need the old quorum too, so they meet. The model has not checked this. It takes a new message, a new saved field and another rule for quorums, where a mistake would split a job. The bug only stops one.
 
 **Test.** `known_issue_a_takeover_stops_if_its_host_was_lost_just_as_the_ranks_of_a_drain_joined`.
