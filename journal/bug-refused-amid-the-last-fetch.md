@@ -1,13 +1,13 @@
-# Open: a start is refused for a block that is stored during its roll call
+# A start was refused for a block that was stored during its roll call
 
 **Found by** the simulator, in seed 4402 of the default mix, once other fixes had dealt it afresh.
 
-**How it shows.** Rank 0 comes back on an empty disk. Before it has caught up, its partner does too, and stops as *stores missing*. By then rank 0 had had the named block for 31 ms. Nothing is lost.
+**How it showed.** Rank 0 came back on an empty disk. Before it had caught up, its partner did too, and stopped as *stores missing*. By then rank 0 had had the named block for 31 ms. Nothing was lost.
 
-**Cause,** by the trace. Rank 0 had all of the block's bytes, but was still syncing them when it began the roll call.
+**Cause.** A rank answered a roll call only for its synced files. Rank 0 had one block that lacked only its sync, and its own in memory, which its disk had refused before.
 
-**No fix was tried.** A rank could answer once its pending blocks are stored.
+**Fix.** A rank also answers for the kept blocks that it can store without help (`Results::held`). The rule of custody is unchanged: if it never stores one, the job still gives up nothing while a replaced store is missing.
 
-**The judge now excuses it,** for a block that an earlier joiner has stored since the last start. That is looser than before, and no fix.
+**What failed.** The judge was first made to excuse the stop, which was no fix. That excuse is gone. Then only blocks that awaited their sync were counted, and the seed still failed, for the one in memory.
 
-**Test.** `known_issue_a_start_is_refused_for_a_block_that_is_stored_during_its_roll_call` runs the seed without that excuse.
+**Test.** `a_start_is_not_refused_for_a_block_that_is_stored_during_its_roll_call` runs the seed, and failed without the fix. A change to the messages can deal that seed afresh.

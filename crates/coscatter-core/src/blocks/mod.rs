@@ -198,6 +198,13 @@ impl Results {
             && self.repair.has_failed_for(id, now, self.settings.timeout.saturating_mul(3))
     }
 
+    /// The blocks that this rank answers for in a roll call: those on its disk, and kept ones that it can store without help.
+    /// If it never does, the block is like one that is damaged afterwards: the job does not give it up while a store is missing.
+    pub fn held(&self) -> BTreeSet<BlockId> {
+        let parts = self.block_store.written.iter().copied().filter(|&id| self.checkpoints.is_sealing(id));
+        self.block_store.stored().chain(self.repair.at_hand(&self.block_store)).chain(parts).collect()
+    }
+
     /// The kept blocks that this rank should hold, and that no rank has.
     pub fn lost_blocks(&self) -> &BTreeSet<BlockId> {
         self.repair.lost()

@@ -231,6 +231,14 @@ impl Repair {
         self.wants.contains_key(&id)
     }
 
+    /// The wanted blocks that are whole in this rank's memory, or lack only their sync.
+    pub fn at_hand(&self, block_store: &BlockStore) -> impl Iterator<Item = BlockId> {
+        self.wants
+            .keys()
+            .copied()
+            .filter(|id| self.sealing.contains(id) || block_store.blocks.contains_key(id))
+    }
+
     /// Whether this rank has a source for a block, and is storing it.
     pub fn is_storing(&self, id: BlockId) -> bool {
         self.sealing.contains(&id)

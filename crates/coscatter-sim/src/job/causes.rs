@@ -92,17 +92,10 @@ impl Job {
 
     /// Whether a block of `round` may have been lost since the last complete recovery, and each rank has lacked it in one of `all`.
     fn lack_a_block(&self, round: Round, all: &[(Pid, Standing)]) -> bool {
-        let losses = &self.judge.losses;
-        // An earlier joiner has stored it since the last start, so it may have answered the roll call without it.
-        let is_late = |holder: Pid, id: BlockId| {
-            !losses.minds_late_fetches
-                && holder + 1 < self.processes.len()
-                && losses.fetched.get(&(holder, id)) == Some(&self.processes.len())
-        };
         let is_lacking = |owner| {
-            let without = all.iter().filter(|(holder, it)| {
-                !it.blocks.iter().any(|id| (id.round, id.owner) == (round, owner) && !is_late(*holder, *id))
-            });
+            let without = all
+                .iter()
+                .filter(|(_, it)| !it.blocks.iter().any(|id| (id.round, id.owner) == (round, owner)));
             BTreeSet::from_iter(without.map(|(pid, _)| self.net.ends[*pid].rank)).len()
                 == self.scenario.size()
         };

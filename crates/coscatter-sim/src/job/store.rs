@@ -63,11 +63,7 @@ impl Job {
             return Ok(());
         };
         let is_sound = process.disk.health == Health::Sound;
-        let is_joining = !process.caller.has_joined;
         match &mut reply {
-            DiskReply::Sealed(id, Ok(())) if is_joining => {
-                self.judge.losses.fetched.entry((pid, *id)).or_insert(self.processes.len());
-            }
             DiskReply::Loaded(id, Err(_)) if !is_sound => self.judge.losses.spoil(*id),
             DiskReply::Loaded(_, Ok(Batch { records, .. }))
                 if self.forger.is_some() && !records.is_empty() && self.agenda.rng.one_in(4) =>

@@ -20,10 +20,6 @@ pub struct Losses {
     doomed: BTreeMap<Rank, Round>,
     /// How many times a failing disk has cost a block one of its copies.
     spoiled: BTreeMap<BlockId, u32>,
-    /// For each block that a process has stored within its join: how many processes had been started by then.
-    pub fetched: BTreeMap<(usize, BlockId), usize>,
-    /// A stop for a block that was stored during its recovery fails the run. It is a known issue.
-    pub minds_late_fetches: bool,
 }
 
 impl Losses {
