@@ -28,10 +28,8 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more to checkpoints under a budget that no user can set. There they miss one of 54 planted late recoveries.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and hold only the usual job to their old bounds.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
-- The simulator excuses [a refusal amid a last fetch](bug-refused-amid-the-last-fetch.md), which is an open bug.
 - The chaos test makes real syncs only in the scene that cuts the power.
 - The test of a retry after a check run has one rank instead of two, and those of third copies lack a drain that is called off.
-- The tests of upgrades no longer have an old state with only one good slot.
 - The test of a first case that dies before its join has no variant in which the cases share one name. Those can still be summed.
 
 ## The bugs
@@ -185,7 +183,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
 - [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
-- [Open: a start is refused for a block that is stored during its roll call](bug-refused-amid-the-last-fetch.md)
+- [A start was refused for a block that was stored during its roll call](bug-refused-amid-the-last-fetch.md)
 - [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
 - [A start that was refused had first ousted a block's last holder](bug-refused-start-ousts-a-holder.md)
 - [Reinstalled seed hosts started afresh, and ousted the live job](bug-reimaged-seeds-start-afresh.md)
@@ -195,14 +193,14 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A launcher with `--replace` joined whichever case was running](bug-replacement-of-the-next-case.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
 - [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
-- [Open: ranks that upgrade on one full network file system take each other's room](bug-reserve-starves-upgrade.md)
+- [Open in part: upgrades on a full disk waited for ever](bug-reserve-starves-upgrade.md)
 - [A new store's reserve took the room that its state needed](bug-reserve-takes-the-states-room.md)
 - [Python: `join(resize=True)` was refused](bug-resize-as-a-flag.md)
 - [A resized launch began a later case from nothing](bug-resize-begins-a-later-case.md)
 - [A resize deleted a block's second copy before it had made a new one](bug-resize-deletes-second-copy.md)
 - [`--resize` in the command of two hosts refused a new disk](bug-resize-refuses-a-new-disk.md)
 - [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
-- [Open: a job that has resumed with `--resize` ends its healthy ranks](bug-resized-job-ends-its-survivors.md)
+- [A job that had resumed with `--resize` ended its healthy ranks](bug-resized-job-ends-its-survivors.md)
 - [Each move in a resized job stood still for half the join timeout](bug-resized-job-moves-late.md)
 - [A restart on two replaced stores went on without its checkpoint](bug-restart-on-replaced-stores.md)
 - [`restore` hung after a host had died while it was restoring](bug-restore-behind-dead-readers.md)
@@ -212,7 +210,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job that had used spares and an absorber did not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [Open in part: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
-- [Open: reinstalled seed hosts begin from nothing beside a job that is resuming](bug-resuming-job-loses-to-empty-seeds.md)
+- [Reinstalled seed hosts began from nothing beside a job that was resuming](bug-resuming-job-loses-to-empty-seeds.md)
 - [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
 - [A host that returned during an election ousted running ranks](bug-return-in-an-election.md)
 - [A script that passed over its first case took the next to the other ranks](bug-script-passes-over-its-first-case.md)
@@ -262,9 +260,14 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A read error on an owner's file stalled its partner, though the block was in memory](bug-unreadable-file-stalls-partner.md)
 - [An unreadable last copy held up all rounds without an error](bug-unreadable-last-copy-hangs.md)
 - [An upgraded job split after a handover that 0.2.0 had logged](bug-upgrade-ignores-a-handover.md)
-- [Open: a vacated copy hides its original from a resize](bug-vacated-copy-hides-its-original.md)
+- [A vacated copy hid its original from a resize](bug-vacated-copy-hides-its-original.md)
 - [valgrind reported an uninitialised argument of `epoll_pwait`](bug-valgrind-and-epoll.md)
 - [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
 - [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)
 - [A strided section, a wait and `coscatter_touched` could write to a committed block](bug-writes-to-a-results-block.md)
+- [A job that always had `--resize` could split](bug-declaration-splits-a-resizing-job.md)
+- [An export from stale logs gave an older round as the last](bug-export-trusts-stale-logs.md)
+- [Open: a script's last try is refused its store after check runs](bug-last-try-after-a-check.md)
+- [Open: cases that differed in the variable `PREFIX` were summed](bug-prefix-tells-no-cases.md)
+- [Open: after a resume with replacements, another case was summed into the job](bug-resumed-replacement-drops-the-site.md)

@@ -1,0 +1,9 @@
+# Open: cases that differed in the variable `PREFIX` were summed
+
+**Found by** a test of the clients and launchers, in 3 of 3 runs.
+
+**How it showed.** A machine that had gone on to `PREFIX=case100` joined the running `PREFIX=case1`.
+
+**Cause.** No process's `PREFIX` was compared, because `perf` sets it for its child.
+
+A fix was written, but was neither tested nor merged. It has no test.
