@@ -8,4 +8,4 @@
 
 **No fix was tried.** It needs a salt that other users cannot read, and that outlasts an `exec`. The salt stays, since the bug that it ended was worse.
 
-It has no test.
+**Test.** `test_known_issue_a_last_try_by_exec_resumes_after_checks`.

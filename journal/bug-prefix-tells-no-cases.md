@@ -1,4 +1,4 @@
-# Open: cases that differed in the variable `PREFIX` were summed
+# Cases that differed in the variable `PREFIX` were summed
 
 **Found by** a test of the clients and launchers, in 3 of 3 runs.
 
@@ -6,4 +6,6 @@
 
 **Cause.** No process's `PREFIX` was compared, because `perf` sets it for its child.
 
-A fix was written, but was neither tested nor merged. It has no test.
+**Fix.** It is left out only beside `perf`'s own variable.
+
+**Test.** `test_the_variable_prefix_tells_cases_apart`.

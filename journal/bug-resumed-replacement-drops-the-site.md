@@ -1,4 +1,4 @@
-# Open: after a resume with replacements, another case was summed into the job
+# After a resume with replacements, another case was summed into the job
 
 **Found by** a test of the clients and launchers, in [the fix](bug-replaced-job-never-resumes.md) that caused it, in 3 of 3 runs.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Such a launcher dropped its site, and no site matched any.
 
-A fix was written, but was neither tested nor merged. It has no test.
+**Fix.** It keeps its site. It overlooks another only if that process's store has a history too, which the recovery then compares.
+
+**Cost.** One byte in each announcement.
+
+**Test.** `test_a_job_that_resumes_with_replacements_still_refuses_another_folder`, and `a_resumed_replacement_takes_another_site_only_from_a_store_with_a_history`.

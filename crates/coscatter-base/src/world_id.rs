@@ -23,6 +23,8 @@ pub struct WorldId {
     pub stage: WorldStage,
     /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
     pub replaces: Option<EpochId>,
+    /// It was started on a store with a history, which shows whose it is.
+    pub has_history: bool,
 }
 
 /// Whether a process takes its world to have begun.
@@ -93,6 +95,7 @@ impl WorldId {
             _ if self.replaces.is_some() && self.replaces == other.replaces => {
                 self.stage.compare(&other.stage)
             }
+            _ if self.resumes_with(other) || other.resumes_with(self) => self.stage.compare(&other.stage),
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
             }
@@ -105,9 +108,14 @@ impl WorldId {
         self.replaces.is_some_and(|job| other.stage == WorldStage::Running(job))
     }
 
+    /// Whether this is a replacement that has joined before, and the stores will show if `other` is of its job.
+    fn resumes_with(&self, other: &WorldId) -> bool {
+        self.replaces.is_some() && self.has_history && other.has_history
+    }
+
     /// Takes the parts that it lacks from the id of a process that it may join.
     pub fn complete_from(&mut self, other: &WorldId) {
-        if self.replaces_in(other) {
+        if self.replaces_in(other) || (self.resumes_with(other) && other.replaces.is_none()) {
             (self.allocation, self.folder) = (other.allocation, other.folder);
         }
         if matches!(other.stage, WorldStage::Running(_)) {
@@ -207,6 +215,16 @@ impl LaunchCommand {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_resumed_replacement_takes_another_site_only_from_a_store_with_a_history() {
+        let id = |folder, has_history| WorldId { folder: Some(folder), has_history, ..WorldId::default() };
+        let mut resumed = WorldId { replaces: Some(EpochId(7)), ..id(1, true) };
+        assert_eq!(resumed.compare(&id(2, false)), Some(OtherId::Site));
+        assert_eq!(resumed.compare(&id(2, true)), None);
+        resumed.complete_from(&id(2, true));
+        assert_eq!([2, 3].map(|folder| resumed.compare(&id(folder, false))), [None, Some(OtherId::Site)]);
+    }
 
     #[test]
     fn a_replacement_that_has_taken_the_jobs_site_admits_another_that_has_not_yet() {

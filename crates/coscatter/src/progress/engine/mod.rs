@@ -115,12 +115,10 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let Joining { is_one_of_several, command, .. } = *joining;
     // A default store is started again only by the command that its launcher has printed.
     let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
-    // A replacement that has joined before goes on with the command that it inherited then, at the job's site.
+    // A replacement that has joined before goes on with the command that it inherited then.
     let is_replacement = config.start.as_ref().is_some_and(|it| it.marks.job.is_some());
-    let (mut world, mut command) = (joining.id.clone(), command);
-    if has_history && is_replacement {
-        (world.allocation, world.folder, command) = (None, None, None);
-    }
+    let world = coscatter_base::WorldId { has_history, ..joining.id.clone() };
+    let command = command.filter(|_| !(has_history && is_replacement));
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
