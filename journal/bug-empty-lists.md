@@ -18,6 +18,10 @@ A tester found three gaps in this. A complex round left out the rank's pattern, 
 
 **Tests.** `test_an_empty_list_takes_the_type_of_whichever_rank_has_values`, which fails without the fix. `cargo xtask sim --deferred` lets most ranks wait so, under faults.
 
-## What stays
+## Gathers of pairs
 
-A gather's round does not show whether pairs of numbers are complex or located, so an empty list follows only plain blocks. `out` says which. `test_known_issue_an_empty_list_may_be_the_block_of_a_complex_gather` shows it.
+An empty list at first followed only plain blocks, since a gather's round did not show whether pairs of numbers are complex or located. [Now it does](bug-gather-of-unlike-pairs.md).
+
+**Cost.** Such a rank's output takes address space for two doubles a value, of which it touches what the type needs. Its pattern also prepares the form for pairs, as for a scatter.
+
+**Test.** `test_an_empty_list_may_be_the_block_of_a_gather_of_complex_or_located_values`, which fails without the fix. It replaces the expected failure.

@@ -12,13 +12,22 @@ def test_an_empty_list_takes_the_type_of_whichever_rank_has_values(ranks, hosts,
     assert run(*job, "--", sys.executable, PROGRAMS / "untyped.py").count("passed") == ranks
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its round shows only floats")
-def test_known_issue_an_empty_list_may_be_the_block_of_a_complex_gather():
+def test_an_empty_list_may_be_the_block_of_a_gather_of_complex_or_located_values():
     program = """if True:
-        import coscatter
+        import coscatter, numpy as np
         with coscatter.join() as world:
-            world.gather(coscatter.Layout.blocks(1, 2), [] if world.rank else [1j], [0])"""
-    launch(2, sys.executable, "-c", program)
+            for components, count in [(1, 0), (1, 1), (3, 5), (1, 100_001)]:
+                layout = coscatter.Layout.ranges([range(0), range(2), range(2, 2)], components=components)
+                numbers = np.arange(1, 1 + 2 * components).reshape(2, -1).squeeze()
+                cells = np.arange(count) % 3
+                pattern = world.pattern(layout, cells, outside="skip")
+                blocks = [(numbers * (1 + 2j)).astype(it) for it in "FD"] + [numbers.astype(it) for it in "fd"]
+                for block in blocks + [coscatter.located(numbers.astype(it), -numbers) for it in "fdiIlL"]:
+                    due = np.concatenate([block, np.zeros_like(block)])[cells]
+                    mine = block if world.rank == 1 else []
+                    for got in [world.gather(layout, mine, cells, outside="skip"), pattern.gather(mine)]:
+                        assert got.dtype == block.dtype and np.array_equal(got, due), (got, due)"""
+    launch(3, sys.executable, "-c", program)
 
 
 def test_an_empty_list_lets_a_complex_pattern_keep_its_plan():

@@ -8,7 +8,7 @@ use crate::layout::LayoutHandle;
 use crate::lent_blocks::writeable;
 use crate::options::Options;
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Layout, World, with_element};
+use coscatter::{Element, Index, Item, Layout, World, with_element};
 use std::ffi::c_void;
 
 /// Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
@@ -33,7 +33,7 @@ pub unsafe extern "C" fn coscatter_gather(
             let (layout, options) = (&given(layout, "layout")?.0, options.copied().unwrap_or_default());
             let (item, block) = block.flat()?;
             let (layout, count) = (&item.flat_layout(layout), count.saturating_mul(item.parts()));
-            let call = Call { world, layout, block, cells, values, count, options };
+            let call = Call { world, layout, item, block, cells, values, count, options };
             with_element!(item.ty(), gather_with_values(&call))
         };
         // Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
@@ -46,6 +46,7 @@ pub unsafe extern "C" fn coscatter_gather(
 struct Call<'a> {
     world: &'a World,
     layout: &'a Layout,
+    item: Item,
     block: Array,
     cells: Array,
     values: *mut c_void,
@@ -67,7 +68,7 @@ fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
     if overlap(values, block) || overlap(values, cells) {
         return Err("`values` overlaps `block` or `cells`".to_owned());
     }
-    let options = call.options.without_fill()?;
+    let options = call.options.without_fill()?.of_items(call.item);
     // SAFETY: their shapes are checked, the one that is written overlaps no other, and they outlive the call.
     let (block, cells, values) = unsafe { (block.as_ref(), cells.as_ref(), values.as_mut()) };
     Ok(call.world.gather_into(call.layout, block, cells, values, options).map(drop))

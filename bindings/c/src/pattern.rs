@@ -239,7 +239,10 @@ unsafe fn gather<T: Element>(
     }
     // SAFETY: the caller vouches for both arrays, which do not overlap.
     let (block, values) = unsafe { (block.as_ref(), values.as_mut()) };
-    Ok(item.flat_pattern(pattern).gather_into(block, values, options.without_fill()?).map(drop))
+    Ok(item
+        .flat_pattern(pattern)
+        .gather_into(block, values, options.without_fill()?.of_items(item))
+        .map(drop))
 }
 
 /// # Safety

@@ -29,14 +29,13 @@ impl Call<'_, '_> {
         let cells = cells::table(self.cells, layout)?;
         let axes = cells::axes(self.cells).unwrap_or_else(|| vec![self.cells.clone()]);
         let inputs = Vec::from_iter([self.block].into_iter().chain(&axes));
-        let (block, out) = arrays(
+        let (block, out, taken) = arrays(
             (layout, world.rank()),
             &inputs,
             (cells.shape()[0], self.keywords.skips_outside()?),
             self.out,
         )?;
         let (layout, flat_out) = (block.item.flat_layout(layout), flat_view(&out, block.item)?);
-        let taken = block.is_untyped.then(TakenType::default);
         let checked = Checked { call: self, world, layout, block, cells, flat_out, taken };
         Ok(with_element!(checked.block.ty, gather_with_values(&checked))?
             .and_then(|()| values(out, checked.taken)))
@@ -44,12 +43,13 @@ impl Call<'_, '_> {
 }
 
 /// The block, which is the first of a call's `inputs`, and the output for so many `rows` of cells: the `wanted` one, or a new one.
+/// If the block has no type, the third will say which it has taken.
 pub(crate) fn arrays<'py>(
     (layout, rank): (&coscatter::Layout, usize),
     inputs: &[Argument<'_, 'py>],
     (rows, skips): (usize, bool),
     wanted: Option<Argument<'_, 'py>>,
-) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
+) -> PyResult<(Array<'py>, Bound<'py, PyAny>, Option<TakenType>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
     let parts = grid::parts_as_stored(inputs[0], layout, rank)?.filter(|parts| !parts.is_empty());
     let block = match &parts {
@@ -64,14 +64,17 @@ pub(crate) fn arrays<'py>(
     let of_out = wanted
         .filter(|_| block.is_untyped)
         .and_then(|out| item_of(&out.cast::<PyUntypedArray>().ok()?.dtype()));
-    let mut block = of_out.map_or(Ok(block), |item| Array::empty(py, item))?;
-    // A gather's round does not show what pairs of numbers are.
-    block.is_untyped &= block.item.parts() == 1;
-    let (shape, dtype) = (&[rows, components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
+    let block = of_out.map_or(Ok(block), |item| Array::empty(py, item))?;
+    let taken = block.is_untyped.then(|| TakenType::new(block.item));
+    let block = if taken.is_some() { Array::empty(py, Item::Plain(Type::F64))? } else { block };
+    let (mut shape, dtype) =
+        ([rows, components][..1 + usize::from(components != 1)].to_vec(), dtype_of(py, block.item));
+    // The other ranks' items may be pairs.
+    shape.extend(taken.is_some().then_some(2));
     let numpy = py.import("numpy")?;
     let out = wanted
         .cloned()
-        .map_or_else(|| numpy.call_method1(if skips { "zeros" } else { "empty" }, (shape, &dtype)), Ok)?;
+        .map_or_else(|| numpy.call_method1(if skips { "zeros" } else { "empty" }, (&shape, &dtype)), Ok)?;
     // A copy would take the values and then be dropped, so nothing is converted.
     let fits = |it: &Bound<'_, PyUntypedArray>| {
         item_of(&it.dtype()) == Some(block.item) && it.is_c_contiguous() && it.shape() == shape
@@ -88,16 +91,15 @@ pub(crate) fn arrays<'py>(
             return Err(usage("out overlaps block or cells"));
         }
     }
-    Ok((block, out))
+    Ok((block, out, taken))
 }
 
-/// What a gather returns for its `out`, which is of doubles if the block has `taken` its type from other ranks.
+/// What a gather returns for its `out`, which has a further axis of two doubles if the block has `taken` its type from other ranks.
 pub(crate) fn values(out: Bound<'_, PyAny>, taken: Option<TakenType>) -> PyResult<Py<PyAny>> {
-    let Some(ty) = taken.and_then(|it| it.get()).filter(|&ty| ty != Type::F64) else {
-        return Ok(out.unbind());
-    };
-    let (py, shape) = (out.py(), out.getattr("shape")?);
-    Ok(py.get_type::<PyUntypedArray>().call1((shape, dtype_of(py, Item::Plain(ty)), out))?.unbind())
+    let Some(item) = taken.and_then(|it| it.get()) else { return Ok(out.unbind()) };
+    let (py, shape) = (out.py(), out.cast::<PyUntypedArray>()?.shape());
+    let shape = &shape[..shape.len() - 1];
+    Ok(py.get_type::<PyUntypedArray>().call1((shape, dtype_of(py, item), &out))?.unbind())
 }
 
 struct Checked<'a, 'py> {

@@ -202,9 +202,8 @@ impl Pattern {
     ) -> PyResult<Py<PyAny>> {
         let keywords = Keywords { tag, deadline, ..Keywords::default() };
         self.unless_refused(block.py(), keywords, || {
-            let (block, out) =
+            let (block, out, taken) =
                 gather::arrays((self.prepared.layout(), self.rank), &[block], (self.rows, self.skips), out)?;
-            let taken = block.is_untyped.then(TakenType::default);
             let ended = with_element!(block.ty, gather(self, &block, (&out, taken.as_ref()), &keywords))?;
             Ok(ended.and_then(|()| gather::values(out, taken)))
         })

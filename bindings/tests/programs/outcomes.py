@@ -86,6 +86,46 @@ def an_interruption_at_the_end_of_a_halos_block_leaves_its_round_to_resume(world
     assert array == 2
 
 
+def an_interruption_at_the_end_of_a_block_leaves_its_unstored_result_to_be_opened(world):
+    layout, out = Layout.blocks(2, 2), np.zeros(1)
+    with interrupted(world):
+        asked = world.status()["decided"] + 1
+        with world.begin(layout, "sum", [0, 1], [1.0, 1.0], out=out, stored=False):
+            pass
+    assert out == 2 * world.rank
+    if world.rank == 0:
+        assert world.outcome(asked) is not None
+        assert world.open(world.outcome(asked), layout).local == 2
+
+
+def an_unstored_round_that_is_dropped_before_its_commit_can_be_opened_until_the_next_call(world):
+    layout = Layout.blocks(2, 2)
+    for step in range(300):
+        asked = world.status()["decided"] + 1
+        pending = world.begin(layout, "sum", [0, 1], [step, step], stored=False)
+        pending.ready(step * 1e-5)
+        del pending
+        commit = world.outcome(asked)
+        assert commit is not None
+        assert world.open(commit, layout).local == 2 * step
+    world.allreduce("sum", 1)
+    with pytest.raises(UsageError, match="keeps no result"):
+        world.open(commit, layout)
+
+
+def a_gather_of_complex_and_of_located_values_is_a_mismatch(world):
+    layout, blocks = Layout.blocks(2, 2), [np.array([1 + 2j]), coscatter.located([3.0], [4])]
+    for gather in [lambda block: world.gather(layout, block, [0, 1]), world.pattern(layout, [0, 1]).gather]:
+        with pytest.raises(RoundFailed, match="complex.*located|located.*complex") as failure:
+            gather(blocks[world.rank])
+        assert failure.value.fault == "mismatch"
+    # A rank in Rust has only plain numbers for either.
+    for block in blocks:
+        parts = block.view(float).reshape(1, 2)
+        mine = [(layout, block), (Layout.blocks(2, 2, components=2), parts)][world.rank]
+        assert world.gather(*mine, [1 - world.rank]).tobytes() == block.tobytes()
+
+
 def a_forked_child_cannot_add_to_an_accumulation(world):
     with world.accumulate(Layout.blocks(2, 2), "sum") as writes:
         if (child := os.fork()) == 0:

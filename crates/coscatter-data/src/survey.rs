@@ -40,10 +40,11 @@ impl Intent {
         Intent::Gather(Spec { purpose: None, ..spec }, spec.purpose)
     }
 
-    /// The same for a caller that has not divided its values among axes or fields.
+    /// The same for a caller that has not divided its values among axes, fields or pairs.
     fn flat(mut self) -> Intent {
-        if let Intent::Unstored(_, Some(purpose)) | Intent::Gather(_, Some(purpose)) = &mut self {
-            purpose.shape = None;
+        if let Intent::Unstored(_, purpose) | Intent::Gather(_, purpose) = &mut self {
+            let unpaired = purpose.filter(|it| !matches!(it.call, Collective::GatherOf(_)));
+            *purpose = unpaired.map(|it| Purpose { shape: None, ..it });
         }
         self
     }

@@ -111,15 +111,28 @@ impl std::fmt::Display for HaloSpec {
     }
 }
 
-/// A call that the library builds from unstored scatters and gathers.
+/// What two numbers that make one item stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Pairs {
+    /// A real and an imaginary part.
+    Complex,
+    /// A value and its payload.
+    Located,
+}
+
+/// A call that the library builds from unstored scatters and gathers of plain numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)] // They are named after the calls.
 pub enum Collective {
     Halo(HaloSpec),
-    Allreduce { values: u64 },
+    Allreduce {
+        values: u64,
+    },
     Shared,
     Grid,
     WantsCheckpoint,
+    /// It goes with a plain gather of its parts, which is all that Rust has.
+    GatherOf(Pairs),
 }
 
 /// The call that a round serves. Different calls can make the very same round, so ranks compare this too.
@@ -140,9 +153,9 @@ impl Purpose {
         Purpose { call, shape: NonZeroU64::new(digest | 1).filter(|_| count > 1) }
     }
 
-    /// It leaves out the shape, in which the ranks of a round may differ.
-    fn words(self) -> [u64; 4] {
-        match self.call {
+    /// It leaves out the shape and the pairs, in which the ranks of a round may differ.
+    fn words(self) -> Option<[u64; 4]> {
+        Some(match self.call {
             Collective::Halo(it) => {
                 [0, it.op.map_or(u64::MAX, |op| op as u64), it.ty as u64, it.width.into()]
             }
@@ -150,7 +163,8 @@ impl Purpose {
             Collective::Shared => [2; 4],
             Collective::Grid => [3; 4],
             Collective::WantsCheckpoint => [4; 4],
-        }
+            Collective::GatherOf(_) => return None,
+        })
     }
 }
 
@@ -162,6 +176,8 @@ impl std::fmt::Display for Purpose {
             Collective::Shared => f.write_str("shared"),
             Collective::Grid => f.write_str("grid"),
             Collective::WantsCheckpoint => f.write_str("wants_checkpoint"),
+            Collective::GatherOf(Pairs::Complex) => f.write_str("gather of complex values"),
+            Collective::GatherOf(Pairs::Located) => f.write_str("gather of located values"),
         }?;
         self.shape.map_or(Ok(()), |shape| write!(f, " (shape digest {shape:x})"))
     }
@@ -246,7 +262,7 @@ impl Spec {
         let fields = [self.op as u64, self.ty as u64, self.tag, self.fill, self.layout];
         fields
             .into_iter()
-            .chain(self.purpose.into_iter().flat_map(Purpose::words))
+            .chain(self.purpose.and_then(Purpose::words).into_iter().flatten())
             .fold(1 + u64::from(self.is_unstored), |digest, field| mix(digest.wrapping_add(1) ^ field))
     }
 

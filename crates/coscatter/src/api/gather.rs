@@ -74,7 +74,7 @@ impl World {
             out,
             |input| {
                 let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
-                let call = if let Some(taken) = untyped { taken.defer(call) } else { call };
+                let call = if let Some(taken) = untyped { taken.defer(call, None) } else { call };
                 self.engine.requests.call(call, options.deadline, go_on)
             },
         )?;

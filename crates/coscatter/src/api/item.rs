@@ -3,7 +3,7 @@
 //! The library knows only plain numbers. An item of two parts is two components of its cell, so an array of n items is
 //! one of 2n numbers, without a copy, and a layout has twice the components. Every call of a binding maps them here.
 
-use coscatter_base::{Layout, Op, Type};
+use coscatter_base::{Layout, Op, Pairs, Type};
 use coscatter_data::combine::{Element, Located};
 
 /// The type of an array's items. Each names the type of its numbers.
@@ -34,6 +34,14 @@ impl Item {
     pub fn ty(self) -> Type {
         let (Item::Plain(ty) | Item::Complex(ty) | Item::Located(ty)) = self;
         ty
+    }
+
+    pub(crate) fn pairs(self) -> Option<Pairs> {
+        match self {
+            Item::Plain(_) => None,
+            Item::Complex(_) => Some(Pairs::Complex),
+            Item::Located(_) => Some(Pairs::Located),
+        }
     }
 
     /// How many numbers it has.

@@ -1,7 +1,7 @@
 //! The less common arguments of a scatter.
 
 use crate::api::item::Item;
-use coscatter_base::{Layout, Op, Purpose, Spec};
+use coscatter_base::{Collective, Layout, Op, Pairs, Purpose, Spec};
 use coscatter_data::combine::{Element, identity};
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub struct Options<T> {
     pub(crate) ghosts: [u64; 4],
     pub(crate) skips_outside: bool,
     pub(crate) has_single_value: bool,
-    is_complex: bool,
+    pairs: Option<Pairs>,
     is_stored: bool,
     purpose: Option<Purpose>,
 }
@@ -36,7 +36,7 @@ impl<T: Element> Default for Options<T> {
             ghosts: [0; 4],
             skips_outside: false,
             has_single_value: false,
-            is_complex: false,
+            pairs: None,
             is_stored: true,
             purpose: None,
         }
@@ -115,8 +115,8 @@ impl<T: Element> Options<T> {
 
     /// For a round whose indices and layout are the library's own.
     pub(crate) fn serving(self, purpose: Purpose, deadline: Option<Duration>) -> Self {
-        let Options { tag, is_complex, .. } = self;
-        Options { tag, deadline, is_complex, is_stored: false, purpose: Some(purpose), ..Options::new() }
+        let Options { tag, pairs, .. } = self;
+        Options { tag, deadline, pairs, is_stored: false, purpose: Some(purpose), ..Options::new() }
     }
 
     /// The block of a gather is the inside of an array that has so many layers of ghosts on both sides of each axis.
@@ -130,14 +130,15 @@ impl<T: Element> Options<T> {
         }
     }
 
-    /// What the numbers of a scatter stand for.
+    /// What the numbers of a round stand for.
     #[doc(hidden)] // For the bindings, which must not open a real sum as a complex one.
     pub fn of_items(self, item: Item) -> Self {
-        Options { is_complex: matches!(item, Item::Complex(_)), ..self }
+        Options { pairs: item.pairs(), ..self }
     }
 
     pub(crate) fn gather_spec(&self, layout: &Layout) -> Spec {
-        Spec { purpose: self.purpose, ..Spec::of_gather(layout, T::TYPE, self.tag) }
+        let of_pairs = self.pairs.map(|pairs| Purpose::new(Collective::GatherOf(pairs), []));
+        Spec { purpose: self.purpose.or(of_pairs), ..Spec::of_gather(layout, T::TYPE, self.tag) }
     }
 
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
@@ -147,6 +148,10 @@ impl<T: Element> Options<T> {
             purpose: self.purpose,
             ..Spec::new(layout, op, T::TYPE, self.tag, fill)
         };
-        if self.is_complex { Spec { layout: Spec::complex_digest(layout.digest()), ..spec } } else { spec }
+        if self.pairs == Some(Pairs::Complex) {
+            Spec { layout: Spec::complex_digest(layout.digest()), ..spec }
+        } else {
+            spec
+        }
     }
 }

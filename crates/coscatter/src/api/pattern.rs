@@ -246,9 +246,11 @@ impl Pattern {
         let block = &*block.map_err(|why| self.requests.fail(why, options.deadline))?;
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
+        let untyped = untyped.map(|taken| (taken, self.doubled().prepared.clone()));
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0, false), block, out, |input| {
             let call = Call::PatternedGather { spec, pattern, input };
-            let call = if let Some(taken) = untyped { taken.defer(call) } else { call };
+            let call =
+                if let Some((taken, doubled)) = untyped { taken.defer(call, Some(doubled)) } else { call };
             self.requests.call(call, options.deadline, go_on)
         })?;
         self.requests.gathered(answer)

@@ -3,7 +3,9 @@
 use crate::api::item::Item;
 use crate::api::options::Options;
 use crate::with_element;
-use coscatter_base::{Cells, Gathering, Input, Layout, Op, Spec, Type, Values, ValuesMut, Writes};
+use coscatter_base::{
+    Cells, Collective, Gathering, Input, Layout, Op, Pairs, Spec, Type, Values, ValuesMut, Writes,
+};
 use coscatter_core::node::Call;
 use coscatter_data::combine::Element;
 use coscatter_data::{Intent, Pattern};
@@ -63,39 +65,60 @@ pub(super) fn scatter(
     }))
 }
 
-/// The type that a gather from an empty block has taken. Its values lie at the start of the output, which is of doubles.
-#[derive(Clone, Debug, Default)]
-pub struct TakenType(Arc<OnceLock<Type>>);
+/// The item that a gather from an empty block has taken. Its values lie at the start of the output, which has two doubles for each.
+#[derive(Clone, Debug)]
+pub struct TakenType {
+    usual: Item,
+    taken: Arc<OnceLock<Item>>,
+}
 
 impl TakenType {
-    /// It is known once the gather has committed.
-    pub fn get(&self) -> Option<Type> {
-        self.0.get().copied()
+    /// It takes the `usual` item if no rank has any.
+    pub fn new(usual: Item) -> TakenType {
+        TakenType { usual, taken: Arc::default() }
     }
 
-    /// The same gather, with the other ranks' type.
-    pub(super) fn defer(&self, call: Call) -> Call {
-        let taken = self.0.clone();
+    /// It is known once the gather has committed.
+    pub fn get(&self) -> Option<Item> {
+        self.taken.get().copied()
+    }
+
+    /// The same gather of doubles, with the other ranks' items. A pattern's comes with the one `for_pairs`.
+    pub(super) fn defer(&self, call: Call, for_pairs: Option<Arc<Pattern>>) -> Call {
+        let TakenType { usual, taken } = self.clone();
         Call::Deferred(Box::new(move |intent| {
-            let theirs = if let Some(Intent::Gather(theirs, _)) = intent { theirs.ty } else { Type::F64 };
-            let ty = *taken.get_or_init(|| theirs);
+            let item = *taken.get_or_init(|| gathered_item(intent).unwrap_or(usual));
+            let spec_in = |layout: &Layout, tag| Spec {
+                ty: item.ty(),
+                ..Options::<f64>::new().tag(tag).of_items(item).gather_spec(layout)
+            };
             match call {
                 Call::Gather { spec, layout, input } => {
-                    Call::Gather { spec: Spec { ty, ..spec }, layout, input: Box::new(Retyped(input, ty)) }
+                    let (layout, input) = (item.flat_layout(&layout), Box::new(Retyped(input, item)));
+                    Call::Gather { spec: spec_in(&layout, spec.tag), layout, input }
                 }
-                Call::PatternedGather { spec, pattern, input } => Call::PatternedGather {
-                    spec: Spec { ty, ..spec },
-                    pattern,
-                    input: Box::new(Retyped(input, ty)),
-                },
+                Call::PatternedGather { spec, pattern, input } => {
+                    let pattern = item.pairs().and(for_pairs).unwrap_or(pattern);
+                    let (spec, input) = (spec_in(pattern.layout(), spec.tag), Box::new(Retyped(input, item)));
+                    Call::PatternedGather { spec, pattern, input }
+                }
                 _ => unreachable!("it is a gather"),
             }
         }))
     }
 }
 
-/// The arrays of a gather of doubles from an empty block, as those of another type.
-struct Retyped(Box<dyn Gathering>, Type);
+fn gathered_item(intent: Option<Intent>) -> Option<Item> {
+    let Intent::Gather(Spec { ty, .. }, purpose) = intent? else { return None };
+    Some(match purpose.map(|it| it.call) {
+        Some(Collective::GatherOf(Pairs::Complex)) => Item::Complex(ty),
+        Some(Collective::GatherOf(Pairs::Located)) => Item::Located(ty),
+        _ => Item::Plain(ty),
+    })
+}
+
+/// The arrays of a gather from an empty block, as those of the item that it has taken.
+struct Retyped(Box<dyn Gathering>, Item);
 
 impl Gathering for Retyped {
     fn cells(&self) -> Cells<'_> {
@@ -111,15 +134,19 @@ impl Gathering for Retyped {
     }
 
     fn block(&self) -> Values<'_> {
-        with_element!(self.1, no_values())
+        with_element!(self.1.ty(), no_values())
     }
 
     fn parts(&mut self) -> (Cells<'_>, Values<'_>, ValuesMut<'_>) {
-        fn start_of<T: Element>(doubles: ValuesMut<'_>) -> ValuesMut<'_> {
-            let count = doubles.shape().1;
+        fn start_of<T: Element>(doubles: ValuesMut<'_>, parts: usize) -> ValuesMut<'_> {
+            let count = doubles.shape().1 / 2 * parts;
             T::values_mut(&mut bytemuck::cast_slice_mut(doubles.bytes())[..count])
         }
         let (cells, _, output) = self.0.parts();
-        (cells, with_element!(self.1, no_values()), with_element!(self.1, start_of(output)))
+        (
+            cells,
+            with_element!(self.1.ty(), no_values()),
+            with_element!(self.1.ty(), start_of(output, self.1.parts())),
+        )
     }
 }

@@ -383,7 +383,7 @@ impl World {
     /// the caller has heard of it, and its next call is the retry. The commit of a `wants_checkpoint` ends that call.
     /// Otherwise asking changes nothing.
     /// A gather, a checkpoint or a `close` that went through is given as `None`: it commits no array. So is an unstored scatter,
-    /// unless this rank's call was left in doubt: that can be opened until the next call.
+    /// unless this rank's call was left in doubt or dropped: that can be opened until the next call.
     ///
     /// A call in doubt that is cancelled leaves its number to a later call. The number still means the
     /// cancelled one here, until that has been given and the next call made, or the later one is in doubt too.

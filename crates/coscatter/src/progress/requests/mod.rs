@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::os::signals::{Blocked, Guard, Monitor};
 use crate::os::{logs, spare};
 use coscatter_base::{CheckpointRecord, CommitState, Fault, Roster, Round};
-use coscatter_core::node::{Answer, Event, Foreseen, Status, Ticket};
+use coscatter_core::node::{Answer, Event, Foreseen, Request, Status, Ticket};
 use coscatter_os::shield_locks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -247,11 +247,29 @@ impl RequestQueue {
     pub fn answer(&self, ticket: Ticket, answer: Answer) {
         let mut state = self.lock();
         match state.slots.get_mut(&ticket) {
-            Some(slot) if !slot.abandoned => slot.answer = Some(answer),
-            _ => drop(state.slots.remove(&ticket)),
+            Some(slot) if !slot.abandoned => {
+                slot.answer = Some(answer);
+                drop(state);
+            }
+            _ => {
+                state.slots.remove(&ticket);
+                self.discard(state, answer);
+            }
         }
-        drop(state);
         self.state.notify_all();
+    }
+
+    /// Drops an answer that nobody takes. An unstored result goes back to the node, ahead of any question about it.
+    fn discard(&self, mut state: Guard<'_, State>, answer: Answer) {
+        if let Answer::Committed { record, block: Some(block), .. } = answer
+            && record.spec.is_unstored
+            && state.end.is_none()
+        {
+            state.inbox.insert(0, Message::Event(Event::Request(Request::Unclaim(record, block))));
+            self.has_messages.store(true, Relaxed);
+            drop(state);
+            self.wake_engine();
+        }
     }
 
     /// Whether a caller's deadline has passed without an answer, or the engine has been told to stop.

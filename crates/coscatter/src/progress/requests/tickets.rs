@@ -204,8 +204,16 @@ impl RequestQueue {
     pub fn abandon(&self, ticket: Ticket) {
         let Ok(mut state) = self.enter() else { return };
         match state.slots.get_mut(&ticket) {
-            Some(slot) if slot.answer.is_none() => slot.abandoned = true,
-            _ => drop(state.slots.remove(&ticket)),
+            Some(slot) if slot.answer.is_none() => {
+                slot.abandoned = true;
+                drop(state);
+                self.tell(Request::Abandon(ticket));
+            }
+            _ => {
+                if let Some(answer) = state.slots.remove(&ticket).and_then(|slot| slot.answer) {
+                    self.discard(state, answer);
+                }
+            }
         }
     }
 }
