@@ -14,4 +14,14 @@
 
 **Cost.** Two more allgathers, and one setting on most clusters with a fabric.
 
-**What it can't see.** With RDMA, another thread's TCP traffic with a machine of the job passes for the allgather's, if it comes during that call.
+## Another thread's traffic
+
+**How it showed.** With an allgather that used no TCP, a thread that sent to another machine of the job during that call picked the network.
+
+**Fix.** The ranks make four more allgathers, of three sizes. A connection counts only if it sends exactly the same number of shares and bytes of headers in each. Other traffic shows no network, so the join is refused if there are several.
+
+To require that no other thread has run was weighed, but would refuse any program with a busy thread.
+
+**Cost.** Four small allgathers. A communicator that compresses, pads, or changes its algorithm between those sizes now needs `COSCATTER_INTERFACE` on machines with several networks.
+
+**Test.** The case with chatter of `test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one`, which fails without the fix. No real RDMA was run.

@@ -119,12 +119,24 @@ def test_the_connections_of_a_rendezvous_do_not_outvote_those_of_the_communicato
     assert networks_of_communicator(COMMUNICATOR.replace("@ctypes", idle), "") == {"0"}
 
 
-def test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one():
+# During each allgather, another thread sends outside the tunnel.
+CHATTER = """import threading
+    chat = socket.create_connection(("198.18.1.1", 7000)) if rank else listener.accept()[0]
+    def chatter():
+        thread = threading.Thread(target=chat.sendall, args=[bytes(1000)])
+        thread.start(), thread.join()
+    @ctypes"""
+
+
+@pytest.mark.parametrize("chatters", [False, True])
+def test_ranks_with_two_networks_and_a_communicator_without_tcp_must_name_one(chatters):
     fabric = """with socket.create_connection(("198.18.0.1", 7000)) if rank else listener.accept()[0]:
         link = socket.socket(fileno=int(os.environ["END"])) if rank else ends[0]"""
     ends = """ends = socket.socketpair(); os.environ["END"] = str(ends[1].fileno())
         other = subprocess.Popen(line, pass_fds=[ends[1].fileno()],"""
     text = re.sub("link = .*", fabric, COMMUNICATOR).replace("other = subprocess.Popen(line,", ends)
+    if chatters:
+        text = text.replace("link.sendall(", "chatter(), link.sendall(").replace("@ctypes", CHATTER)
     assert len(re.findall("COSCATTER_INTERFACE.*`fastest`", introduce(text, "", succeeds=False))) == 2
     assert networks_of_communicator(text, "vpn") == {"0"}
 

@@ -20,15 +20,12 @@ pub(crate) fn unacknowledged(socket: BorrowedFd) -> u64 {
     bytes.try_into().unwrap_or(0)
 }
 
-/// The bytes that the process has written and read. Gives nothing if the kernel's counts never stand still.
-pub(crate) fn carried(socket: BorrowedFd) -> Option<u64> {
-    let arrived = || {
-        let info = info(socket);
-        info.tcpi_bytes_acked + info.tcpi_bytes_received
-    };
+/// The bytes that the process has written. Gives nothing if the kernel's count never stands still.
+pub(crate) fn written(socket: BorrowedFd) -> Option<u64> {
+    let arrived = || info(socket).tcpi_bytes_acked;
     (0..16).find_map(|_| {
-        let (before, unread) = (arrived(), rustix::io::ioctl_fionread(socket).ok()?);
-        let total = (before + unacknowledged(socket)).saturating_sub(unread);
+        let before = arrived();
+        let total = before + unacknowledged(socket);
         (arrived() == before).then_some(total)
     })
 }

@@ -1,7 +1,7 @@
 //! Joining ranks that can already talk, as those of an MPI communicator can.
 //!
-//! Four allgathers replace the seeds and the key. In the first, the ranks show their addresses. Those on rank 0's
-//! machine watch which network the second takes, and say so in the third. In the last, rank 0 names a seed there.
+//! A few allgathers replace the seeds and the key. In the first, the ranks show their addresses. Those on rank 0's
+//! machine watch which network some probes take, and say so in the next. In the last, rank 0 names a seed there.
 //! The first and the last also carry the `agreement` on a fresh secret.
 
 mod addresses;
@@ -84,14 +84,11 @@ impl Config {
         }
         (config.is_introduced, config.unknown_place) = (true, None);
 
-        // The first allgather would not do: it lasts until the slowest rank has come, while other connections carry anything.
-        let traffic = ((rank == 0 || machines[rank].shares_loopback(&machines[0]))
-            && config.interface.is_none())
-        .then(connections::Traffic::now);
         let tasks = group.share(Ok(config.enclosing.tasks.clone()))?;
-        let carriers = traffic.map_or(Ok(Vec::new()), |before| {
-            before.carriers_since(SLOT_BYTES, |it| addresses::reaches_all(&machines, it))
-        });
+        let watches =
+            (rank == 0 || machines[rank].shares_loopback(&machines[0])) && config.interface.is_none();
+        let readings = group.probe(watches)?;
+        let carriers = connections::carriers(&readings, |it| addresses::reaches_all(&machines, it));
         let carriers = group.share(carriers)?.concat();
         let reserved = (rank == 0).then(|| {
             let ip = match config.interface {
@@ -137,6 +134,17 @@ struct Group<F> {
 }
 
 impl<F: FnMut(&[u8], &mut [u8]) -> io::Result<()>> Group<F> {
+    /// Makes the probing allgathers. A rank that `watches` gets its traffic before the first, and after each.
+    fn probe(&mut self, watches: bool) -> Result<Vec<connections::Traffic>> {
+        let mut readings = Vec::from_iter(watches.then(connections::Traffic::now));
+        for bytes in connections::PROBE_BYTES {
+            (self.allgather)(&vec![0; bytes], &mut vec![0; bytes * self.size])
+                .map_err(|error| trouble(error.to_string()))?;
+            readings.extend(watches.then(connections::Traffic::now));
+        }
+        Ok(readings)
+    }
+
     /// Gives every rank's value, or an error on all ranks if any had one.
     fn share<T: Serialize + DeserializeOwned>(&mut self, mine: Result<T>) -> Result<Vec<T>> {
         let mut slot = [0; SLOT_BYTES];
@@ -190,7 +198,7 @@ mod tests {
     fn ranks_agree_on_a_new_key_that_follows_from_no_run_of_bytes_that_they_sent() {
         let mut known = Vec::new();
         for size in [1, 2, 3, 7] {
-            let (sent, barrier) = (Mutex::new(vec![0; 4 * size * SLOT_BYTES]), Barrier::new(size));
+            let (sent, barrier) = (Mutex::new(vec![0; 9 * size * SLOT_BYTES]), Barrier::new(size));
             let introduce = |rank: usize| {
                 let mut start = 0;
                 let allgather = |mine: &[u8], all: &mut [u8]| {
