@@ -36,6 +36,9 @@ A tester then found that Python's `Layout.boxes` panicked: `test_a_list_of_boxes
 
 ## Still open
 
+`world.grid` can lack memory on one rank alone. A last round that confirms the layout was built, and passed the tests of grids and of interrupted calls.
+It was left out unfinished: the client in `tests/chaos` counts a grid as one round, and goes on after `outcome` without calling it again. No test shows the bug: the sweep of refused mappings did not reach it in a debug build.
+
 A library cannot choose a Rust program's allocator, and Rust's small allocations cannot fail. With the system's, memory that ends in the middle of a turn still aborts the rank. `coscatter::Allocator` avoids that.
 Stable Rust has no hook for a failed allocation, and `Box`, `BTreeMap` and `raft` have no form that can fail, so we know of no fix. `known_issue_a_rank_on_the_systems_allocator_survives_the_end_of_its_memory` shows it.
 

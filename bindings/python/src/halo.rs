@@ -115,15 +115,17 @@ impl Halo {
         interrupt.map_or_else(|| ended.map_err(raise), Err)
     }
 
-    /// The oldest round that was left and is still open: of these very `fields`, or else of any unless one is in doubt.
+    /// The oldest round that was left and is still open, of these very `fields`.
     fn oldest_left(&self, fields: &Bound<PyTuple>) -> PyResult<Option<Py<PendingHalo>>> {
-        let (py, has_doubt) = (fields.py(), self.halo.has_doubt().map_err(raise)?);
+        // This turns a forked child away before the lock.
+        self.halo.has_doubt().map_err(raise)?;
+        let py = fields.py();
         let left = Vec::from_iter(lock(&self.left).iter().map(|it| it.clone_ref(py)));
         let (given, mut due) = (Fields::or_complaint(fields)?.ok(), Vec::new());
         for round in left.into_iter().filter(|it| it.get().is_open(py)) {
             let begun = Fields::or_complaint(round.get().fields.bind(py))?.ok();
             let has_fields = given.as_ref().zip(begun).is_some_and(|(given, begun)| given.is_same(&begun));
-            due.extend((has_fields || !has_doubt).then(|| ((!has_fields, round.get().began), round)));
+            due.extend(has_fields.then(|| (round.get().began, round)));
         }
         Ok(due.into_iter().min_by_key(|it| it.0).map(|it| it.1))
     }
@@ -276,7 +278,7 @@ impl Halo {
     }
 
     /// Waits again for this halo's oldest round that was left in doubt, and changes the fields if it committed.
-    /// With none, it waits for the oldest whose `with` block an exception has ended. Such a round of these arrays, or of equal views, goes first.
+    /// A round whose `with` block an exception has ended goes first, but only if it was begun with these arrays or equal views.
     ///
     /// Call it before any other collective call. If it raises RoundFailed, the next call is the retry.
     #[pyo3(signature = (*fields, deadline = None))]

@@ -126,6 +126,18 @@ def a_gather_of_complex_and_of_located_values_is_a_mismatch(world):
         assert world.gather(*mine, [1 - world.rank]).tobytes() == block.tobytes()
 
 
+def a_round_whose_block_was_left_is_not_resumed_into_another_field(world):
+    nodes, outer, inner = world.shared([7]), np.ones(1), np.full(1, 100.0)
+    with contextlib.suppress(TimeIsUp), nodes.begin("sum", outer):
+        with nodes.begin("sum", inner):
+            pass
+        raise TimeIsUp
+    with pytest.raises(UsageError):
+        nodes.resume(inner)
+    nodes.resume(outer)
+    assert (outer, inner) == (2, 200)
+
+
 def a_forked_child_cannot_add_to_an_accumulation(world):
     with world.accumulate(Layout.blocks(2, 2), "sum") as writes:
         if (child := os.fork()) == 0:
