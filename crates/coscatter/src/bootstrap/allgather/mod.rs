@@ -202,7 +202,7 @@ mod tests {
             let introduce = |rank: usize| {
                 let mut start = 0;
                 let allgather = |mine: &[u8], all: &mut [u8]| {
-                    sent.lock().unwrap()[start + rank * SLOT_BYTES..][..SLOT_BYTES].copy_from_slice(mine);
+                    sent.lock().unwrap()[start + rank * mine.len()..][..mine.len()].copy_from_slice(mine);
                     barrier.wait();
                     all.copy_from_slice(&sent.lock().unwrap()[start..][..all.len()]);
                     start += all.len();
