@@ -1,4 +1,4 @@
-# A run without a join made the next try another case
+# Open in part: a run without a join made the next try another case
 
 **Found by** a test of [the fix](bug-first-join-of-unnamed-cases.md) that caused it.
 
@@ -13,3 +13,5 @@ A check that has the try's very variables and arguments still looks like a case 
 **Test.** `test_a_case_is_tried_again_after_a_run_that_never_joins`.
 
 **Cost.** Four empty files in `/dev/shm` for each run, in place of two.
+
+**Still open,** with no fix tried: `test_known_issue_a_case_is_tried_again_after_a_check_with_its_very_variables`.

@@ -1,4 +1,4 @@
-# A case in the background resumed the last one's store
+# Open in part: a case in the background resumed the last one's store
 
 **Found by** a check of the guards of stores, which saw it once with `setsid` under `mpirun -n 1`.
 
@@ -11,3 +11,4 @@
 **Test.** `test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another`.
 
 **What it can't see.** A detached case under a launcher without an id, or under MPICH with its descriptors closed.
+No fix for that has been tried. `test_known_issue_a_detached_case_shares_no_store_under_a_launcher_without_an_id` shows it.

@@ -21,3 +21,6 @@ Up to the wrong sum, each makes the very calls, in the very surroundings, of a j
 To demand a name of every world would break every program, and a name that is held constant is summed all the same.
 
 **Test.** `known_issue_a_rank_that_passes_over_the_very_first_of_its_unnamed_cases_takes_the_next_to_the_others`.
+
+**Also open, with no fix tried:** a variable that only the script's last command has (`test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart`),
+and cases of one name, of which the first dies (`test_known_issue_cases_of_one_name_stay_apart_if_the_first_dies_before_its_join`).

@@ -1,4 +1,4 @@
-# The inner launches of several tasks resumed each other's store
+# Open in part: the inner launches of several tasks resumed each other's store
 
 **Found by** a check of [the guards of stores](bug-gaps-in-the-identity.md).
 

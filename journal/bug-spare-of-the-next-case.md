@@ -1,4 +1,4 @@
-# A spare that was started for the next case joined the last
+# Open in part: a spare that was started for the next case joined the last
 
 **Found by** a check of [the comparison of launchers](bug-gaps-in-the-identity.md).
 

@@ -474,3 +474,32 @@ def test_a_users_own_error_file_does_not_make_two_launches_one(tmp_path):
 def test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path):
     text = '[ $COSCATTER_RANK = 1 ] || case_ 1; VALUE=10 exec "$0" -c "$CASE"'
     assert "have set other variables" in first_verdict(text, tmp_path, "env", "VALUE=1")
+
+
+def show_known_issue(said, *, right, known):
+    """Only the `known` sums give the `AssertionError` that such a test expects."""
+    if sums(said) not in (right, known):
+        pytest.fail(said)
+    assert sums(said) == right
+
+
+@pytest.mark.xfail(reason="journal/bug-detached-case-resumes-the-last.md", raises=AssertionError)
+def test_known_issue_a_detached_case_shares_no_store_under_a_launcher_without_an_id(tmp_path):
+    wait = f"wait_for() {{ until [ -e {tmp_path}/$1 ]; do sleep 0.05; done; }}"
+    detached = f"( (wait_for go; case_ 10; touch {tmp_path}/done) & ); touch {tmp_path}/go; wait_for done"
+    command = script(f"{wait}; case_ 1; {detached}", tmp_path / "store")
+    said = run("env", "PMI_RANK=0", "PMI_SIZE=1", *command)
+    show_known_issue(said, right=[(1, 1)], known=[(1, 1), (10, 1)])
+
+
+@pytest.mark.xfail(reason="journal/bug-check-run-stops-retries.md", raises=AssertionError)
+def test_known_issue_a_case_is_tried_again_after_a_check_with_its_very_variables(tmp_path):
+    reads = "CASE=\"if input() == 'check': raise SystemExit$CASE\""
+    tries = "for try in 0 1; do echo check | case_ 1; echo join | COSCATTER_RESTARTS=$try case_ 1; done"
+    show_known_issue(launch(1, *script(f"{reads}; {tries}", tmp_path)), right=[(1, 1)] * 2, known=[(1, 1)])
+
+
+@pytest.mark.xfail(reason="journal/bug-first-join-of-unnamed-cases.md", raises=AssertionError)
+def test_known_issue_cases_of_one_name_stay_apart_if_the_first_dies_before_its_join(tmp_path):
+    text = "export COSCATTER_WORLD=one; DIES=${COSCATTER_RANK#0} case_ 1; case_ 10"
+    show_known_issue(first_verdict(text, tmp_path), right=[], known=[(1, 11)])
