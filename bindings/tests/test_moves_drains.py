@@ -189,3 +189,37 @@ def test_a_host_is_taken_over_that_is_lost_before_the_ranks_of_a_drain_have_thei
     job.hear("s1", "taking over")
     assert job.code(drain) == 0
     job.finish()
+
+
+def limit_files(job, names, limit):
+    for pid in (pid for name in names for pid in family(job.commands[name].pid)):
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+
+
+def test_a_drain_fails_and_the_job_goes_on_while_no_host_has_room_for_third_copies(job):
+    job.environment["ITEMS"] = "2000000"
+    job.start([2] * 3)
+    job.spare("s0")
+    limit_files(job, ["m1", "m2"], 8 << 20)
+    drain = job.drain("m0", "--now")
+    assert job.code(drain) == 1 and "third copies" in job.said(drain)
+    assert "m0" in job.goes_on()
+    limit_files(job, ["m1", "m2"], resource.RLIM_INFINITY)
+    assert job.code(job.drain("m0", "--now")) == 0
+    job.finish()
+
+
+def test_a_return_ends_and_the_job_goes_on_while_no_host_has_room_for_third_copies(job):
+    job.environment["ITEMS"] = "2000000"
+    job.start([2] * 3)
+    job.spare("s0")
+    job.kill("m1")
+    job.goes_on(lambda hosts: "s0" in hosts)
+    limit_files(job, ["m0", "m2"], 8 << 20)
+    job.boot(1)
+    job.hear("m1", "third copies")
+    assert job.code("m1") == 1 and "s0" in job.goes_on()
+    limit_files(job, ["m0", "m2"], resource.RLIM_INFINITY)
+    job.boot(1)
+    job.goes_on(lambda hosts: "s0" not in hosts)
+    job.finish()

@@ -86,6 +86,10 @@ fn describe(host: &str, stage: Draining) -> Result<&'static str> {
         Draining::NeedsItsVoters => {
             bail!("{host} has half of the job's voters or more; a job needs three hosts to be drained of one")
         }
+        Draining::NoThirdCopies => bail!(
+            "another host could not store third copies of the blocks of {host}, so the ranks stay there. Make room on the \
+             other hosts; or, to move without those copies, end the launcher on {host}"
+        ),
         Draining::Failed => bail!(
             "the ranks could not join from another machine, whose launcher says why, so they stay on {host}"
         ),

@@ -7,7 +7,7 @@ use super::bookmark::Bookmark;
 use super::output::Output;
 use anyhow::{Result, bail, ensure};
 use coscatter::observe::{
-    Cause, Courier, Duty, Leaseholder, Note, Offer, Process, Purpose, Reply, Verdict, name_ranks,
+    Cause, Courier, Duty, Ending, Leaseholder, Note, Offer, Process, Purpose, Reply, Verdict, name_ranks,
 };
 use coscatter::{Config, Rank};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +30,10 @@ const LONGEST_REST: Duration = Duration::from_secs(32);
 const MAX_TAKE_BACKS: u32 = 3;
 
 const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
+const NO_THIRD_COPIES: &str =
+    "another host could not store third copies of these ranks' blocks, so they stay where they were";
+const NO_RETURN: &str = "this machine's ranks have not all returned. Make room on the other hosts, and run this command \
+    again; or, to move without third copies, first end the launcher that has those ranks";
 const OTHER_SEEDS: &str = "the job that answers has other --seeds, and takes in no rank of this machine. Give the same \
     list as its machines have; if none of those hosts is left in it, add --via";
 
@@ -40,6 +44,8 @@ enum Role {
     Spare,
     /// These of its command line, each on a host of that name.
     Own(Vec<(Rank, String)>),
+    /// None, since its return has failed. It stays until the job has other processes for those ranks.
+    TurnedBack,
     Absorber,
     Full,
 }
@@ -199,7 +205,7 @@ impl<'a> Standby<'a> {
 
     /// Whether the launcher must stay even if none of its ranks runs.
     pub fn is_waiting(&self) -> bool {
-        matches!(self.role, Role::Spare | Role::Own(_)) || self.awaits_successor()
+        matches!(self.role, Role::Spare | Role::Own(_) | Role::TurnedBack) || self.awaits_successor()
     }
 
     fn awaits_successor(&self) -> bool {
@@ -296,7 +302,7 @@ impl<'a> Standby<'a> {
     /// Gives the next change. It never waits. A launcher that is ending only keeps the leases that it has.
     ///
     /// # Errors
-    /// If a spare can never be of use.
+    /// If a spare can never be of use, or no rank of a returning machine could move.
     pub fn poll(&mut self, takes_more: bool) -> Result<Option<Change>> {
         let change = loop {
             if let Some(duty) = self.leases.poll(self.began.elapsed()) {
@@ -365,7 +371,7 @@ impl<'a> Standby<'a> {
             Role::Spare => Purpose::Spare,
             Role::Own(_) => Purpose::Return(self.unstarted()),
             Role::Absorber => own().map_or(idle, Purpose::Absorb),
-            Role::Full => idle,
+            Role::TurnedBack | Role::Full => idle,
         }
     }
 
@@ -386,7 +392,15 @@ impl<'a> Standby<'a> {
                 self.said.clear();
                 Change::Start(ranks)
             }
-            Duty::Kill(ranks) => {
+            Duty::Kill(Ending::NoThirdCopies, ranks) => {
+                self.output.note(NO_THIRD_COPIES);
+                // Each further try would send the job back to its checkpoint.
+                if matches!(self.role, Role::Own(_)) {
+                    self.role = Role::TurnedBack;
+                }
+                Change::Kill(ranks)
+            }
+            Duty::Kill(Ending::Lapsed | Ending::ProgramFailed, ranks) => {
                 self.output.note(format_args!("{LAPSED}"));
                 Change::Kill(ranks)
             }
@@ -535,7 +549,12 @@ impl<'a> Standby<'a> {
                 };
                 return Ok(self.start_own(|_| is_unasked));
             }
-            Role::Absorber | Role::Full => {}
+            Role::TurnedBack if self.leases.offer().stopped.is_empty() => {
+                ensure!(!self.running.is_empty(), NO_RETURN);
+                self.output.note(NO_RETURN);
+                self.role = Role::Own(Vec::new());
+            }
+            Role::TurnedBack | Role::Absorber | Role::Full => {}
         }
         Ok(None)
     }

@@ -1,11 +1,19 @@
 //! This rank's part in a takeover by a spare.
 
 use super::{Control, Output};
+use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Met;
-use crate::vacancies::{Draining, Offer, Process, Reply, Verdict};
-use coscatter_base::{BlockId, Malformed, Rank, Round, Time};
+use crate::recovery::Attempt;
+use crate::vacancies::{Copying, Draining, Offer, Process, Reply, Verdict, lease_time};
+use coscatter_base::{BlockId, Malformed, Rank, Roster, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The roster of an epoch that is not sealed, and that of the roll call for the next.
+fn rosters<'a>(present: &'a Option<Coordinator>, next: &'a Option<Attempt>) -> Option<[&'a Roster; 2]> {
+    Some([&present.as_ref().filter(|it| !it.sealed)?.roster, &next.as_ref()?.roster])
+}
 
 impl Control {
     /// Its launcher has this process greet the ranks at these addresses as it does the seeds, which may have died.
@@ -75,9 +83,10 @@ impl Control {
 
     /// Answers the membership check, unless it has only some of the ranks of a move, or this rank owes it third copies.
     pub(super) fn answer_roll(&mut self, now: Time) {
-        let owes_copies = !self.deputy_for(now).is_empty()
+        self.deputy_for(now);
+        let owes_copies = self.vacancies.deputy.is_needed()
             && self.coordinator.as_ref().is_some_and(|it| {
-                self.vacancies.deputy.has_copied < Some(it.commit_state.last_commit())
+                !self.vacancies.deputy.has_copied(it.commit_state.last_commit())
                     || self.last_yes == Some(it.round())
             });
         let Some(attempt) = &mut self.attempt else { return };
@@ -85,17 +94,28 @@ impl Control {
         self.out.extend((!attempt.awaits_spare).then_some(Output::ReportState));
     }
 
-    /// The owners of whose blocks this rank is to fetch third copies. It gives up before the successors' joins would.
+    /// The owners of whose blocks this rank is to fetch third copies.
     pub fn deputy_for(&mut self, now: Time) -> Vec<Rank> {
-        let rosters = self.coordinator.as_ref().filter(|it| !it.sealed).zip(self.attempt.as_ref());
-        let rosters = rosters.map(|(present, next)| [&*present.roster, &*next.roster]);
-        let patience = self.vacancies.heirs.limit.max(self.settings.timeout);
-        self.vacancies.deputy.owners(now, rosters, patience)
+        let patience = self.deputys_patience();
+        self.vacancies.deputy.owners(now, rosters(&self.coordinator, &self.attempt), patience)
     }
 
-    /// Says as of which commit it has all of those that it can keep, if it does.
-    pub fn note_third_copies(&mut self, last_commit: Option<Round>) {
-        self.vacancies.deputy.has_copied = last_commit;
+    /// Says how far it has come with those.
+    pub fn note_third_copies(&mut self, mail: &mut Mail, copying: Copying) {
+        if let Some(rosters) = rosters(&self.coordinator, &self.attempt) {
+            let times = [self.deputys_patience(), lease_time(&self.settings)];
+            self.vacancies.deputy.note(mail, rosters, copying, times);
+        }
+    }
+
+    /// A deputy gives up before the successors' joins would. But if the holder is only away, the lease lapses first.
+    fn deputys_patience(&self) -> Duration {
+        self.vacancies.heirs.limit.max(2 * lease_time(&self.settings))
+    }
+
+    /// Whether a deputy for which this rank's join waits has fetched more since the last call.
+    pub fn take_deputys_progress(&mut self) -> bool {
+        std::mem::take(&mut self.vacancies.has_deputy_advanced)
     }
 
     pub(super) fn vacancy_post(&mut self, mail: &mut Mail, is_settled: impl Fn(BlockId) -> bool) {

@@ -5,13 +5,16 @@
 //! successor on another store, and answers only then. In the next epoch they are extra replicas.
 //!
 //! Invariant: no epoch begins with that successor, beside the holder that stays, before the deputy has every block that has
-//! committed or can still commit, unless it lacks the room or the time. So a move adds no host that the job cannot lose.
+//! committed or can still commit. So a move adds no host that the job cannot lose. A deputy that cannot get them *declines*:
+//! it has the voters revoke the lease, and does not answer for as long as that could last.
 
 use super::missed::missed_ranks;
 use super::offer::{Cause, Move};
+use super::poll::{Message, POLL_LIFE};
+use super::restarted::POST_GAP;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{Rank, Roster, Round, Time};
-use coscatter_channel::Mail;
+use coscatter_base::{MemberInfo, Rank, Roster, Round, Time};
+use coscatter_channel::{Mail, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -51,19 +54,35 @@ pub(super) fn choose(
     deputies
 }
 
+/// How far a deputy's disk has come with the blocks that it is to fetch.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Copying {
+    /// Nothing has come since the last word.
+    #[default]
+    Waiting,
+    /// More has come.
+    Advancing,
+    /// It has all, up to this commit.
+    Done(Round),
+    /// It keeps none, since a disk has refused a block.
+    NoRoom,
+}
+
 /// A deputy's office for one owner, and when that ends.
 #[derive(Clone, Copy)]
 enum Term {
     Appointed(Time),
     Fetching(Time),
+    /// It could not get the blocks for the successor on this store.
+    Declined(u64, Time),
 }
 
 /// This rank's part as a deputy in its epoch.
 #[derive(Default)]
 pub(crate) struct Deputy {
     terms: BTreeMap<Rank, Term>,
-    /// The last commit, if it has all the blocks that it is to fetch.
-    pub has_copied: Option<Round>,
+    copying: Copying,
+    tell_at: Time,
 }
 
 impl Deputy {
@@ -75,32 +94,78 @@ impl Deputy {
         }
     }
 
-    /// The owners whose blocks it is to fetch now, given the present roster and that of a roll call. It tries for its `patience`.
+    /// The owners whose blocks it is to fetch now, given the present roster and that of a roll call.
     pub fn owners(&mut self, now: Time, rosters: Option<[&Roster; 2]>, patience: Duration) -> Vec<Rank> {
-        self.terms.retain(|&owner, term| {
-            match (*term, rosters.is_some_and(|it| is_left_to_one(owner, it))) {
-                (Term::Appointed(end), true) if now < end => {
-                    (*term, self.has_copied) = (Term::Fetching(now.saturating_add(patience)), None);
-                    true
-                }
-                (Term::Appointed(end), _) => now < end,
-                (Term::Fetching(_), is_needed) => is_needed,
+        self.terms.retain(|&owner, term| match (*term, rosters.and_then(|it| lone_successor(owner, it))) {
+            (Term::Appointed(end), Some(_)) if now < end => {
+                (*term, self.copying) = (Term::Fetching(now.saturating_add(patience)), Copying::Waiting);
+                true
+            }
+            (Term::Appointed(end), _) => now < end,
+            (Term::Fetching(_), successor) => successor.is_some(),
+            (Term::Declined(store, end), successor) => {
+                now < end && successor.is_some_and(|it| it.store == store)
             }
         });
-        let fetching = self.terms.iter().filter(|it| matches!(*it.1, Term::Fetching(end) if now < end));
-        fetching.map(|it| *it.0).collect()
+        self.terms.iter().filter(|it| matches!(it.1, Term::Fetching(_))).map(|it| *it.0).collect()
+    }
+
+    /// Takes in how the fetch stands. It declines for lack of room, or once nothing has come for its `patience`.
+    pub fn note(
+        &mut self,
+        mail: &mut Mail,
+        rosters @ [present, next]: [&Roster; 2],
+        copying: Copying,
+        [patience, lease_time]: [Duration; 2],
+    ) {
+        self.copying = copying;
+        let (now, mut declined) = (mail.now, BTreeSet::new());
+        for (&owner, term) in &mut self.terms {
+            let Some(successor) = lone_successor(owner, rosters) else { continue };
+            match (*term, copying) {
+                (Term::Appointed(_), _) => {}
+                (Term::Fetching(end), Copying::Waiting) if now < end => {}
+                (Term::Fetching(_), Copying::Advancing | Copying::Done(_)) => {
+                    *term = Term::Fetching(now.saturating_add(patience))
+                }
+                (Term::Fetching(_), Copying::Waiting | Copying::NoRoom) => {
+                    *term = Term::Declined(successor.store, now + lease_time + POLL_LIFE)
+                }
+                (Term::Declined(..), _) => _ = declined.insert(successor.rank),
+            }
+        }
+        if now < self.tell_at {
+            return;
+        }
+        let (hearers, news) = if !declined.is_empty() {
+            (present.topology().voters(), Message::Declined(declined))
+        } else if copying == Copying::Advancing && self.is_needed() {
+            let pairs = present.member_infos().iter().zip(next.member_infos());
+            (pairs.filter(|(old, new)| old != new).map(|it| it.1.rank).collect(), Message::Copying)
+        } else {
+            return;
+        };
+        self.tell_at = now + POST_GAP;
+        hearers.into_iter().for_each(|it| _ = mail.offer(it, Topic::Vacancies, &(0u64, 0u64, &news)));
     }
 
     /// Whether a roll call has replaced such a holder. The open round then fails, unless all ranks have voted for it.
     pub fn is_needed(&self) -> bool {
-        self.terms.values().any(|it| matches!(it, Term::Fetching(_)))
+        self.terms.values().any(|it| !matches!(it, Term::Appointed(_)))
+    }
+
+    /// Whether it has the copies for which it is needed, up to this commit.
+    pub fn has_copied(&self, commit: Round) -> bool {
+        matches!(self.copying, Copying::Done(last) if last >= commit)
+            && !self.terms.values().any(|it| matches!(it, Term::Declined(..)))
     }
 }
 
-/// Whether one holder of the blocks of `owner` has another store on the next roster, while the other runs on.
-fn is_left_to_one(owner: Rank, rosters @ [present, _]: [&Roster; 2]) -> bool {
+/// The holder of the blocks of `owner` that has another store on the next roster, if the other runs on.
+fn lone_successor(owner: Rank, rosters @ [present, _]: [&Roster; 2]) -> Option<&MemberInfo> {
     let holders = || {
         present.topology().holders(owner).map(|it| rosters.map(|roster| &roster.member_infos()[it.index()]))
     };
-    holders().any(|[old, new]| old.store != new.store) && holders().any(|[old, new]| old == new)
+    let [_, successor] = holders().find(|[old, new]| old.store != new.store)?;
+    holders().any(|[old, new]| old == new).then_some(successor)
 }

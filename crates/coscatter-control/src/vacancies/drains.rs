@@ -5,7 +5,7 @@
 //! a process that it had when the command last spoke. A move that has been granted goes on by its own lease.
 
 use super::leases::Leases;
-use super::offer::{Draining, Move, Process};
+use super::offer::{Draining, Ending, Move, Process};
 use super::takers::Takers;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Round, Time};
@@ -18,7 +18,7 @@ pub(super) struct Drain {
     members: Vec<Process>,
     /// The round after which a checkpoint must come, if one must.
     checkpoint_after: Option<Round>,
-    has_failed: bool,
+    failure: Option<Draining>,
     until: Time,
 }
 
@@ -51,16 +51,23 @@ impl Drains {
         let drain = Drain {
             members: on_host.map(|it| Process::Member(it.rank, it.incarnation)).collect(),
             checkpoint_after: (has_checkpoints && !at_once).then_some(after),
-            has_failed: known.is_some_and(|it| it.has_failed),
+            failure: known.and_then(|it| it.failure),
             until: now + LIFE,
         };
         self.by_command.insert(command, drain);
     }
 
-    /// The program could not start for a share of this move. Another try would only hold the job up again.
-    pub fn fail(&mut self, failed: &Move) {
+    /// A share of this move has been given back. Unless it has only lapsed, another try would just hold the job up again.
+    pub fn end(&mut self, ended: &Move, why: Ending) {
+        let failure = match why {
+            Ending::Lapsed => return,
+            Ending::ProgramFailed => Draining::Failed,
+            Ending::NoThirdCopies => Draining::NoThirdCopies,
+        };
         for drain in self.by_command.values_mut() {
-            drain.has_failed |= drain.members.iter().any(|it| failed.ranks().any(|rank| rank == it.rank()));
+            if drain.members.iter().any(|it| ended.ranks().any(|rank| rank == it.rank())) {
+                drain.failure = Some(failure);
+            }
         }
     }
 
@@ -87,8 +94,8 @@ impl Drains {
             let ranks = drain.ranks(coordinator);
             let stage = if ranks.is_empty() {
                 Draining::NoRanks(None)
-            } else if drain.has_failed {
-                Draining::Failed
+            } else if let Some(failure) = drain.failure {
+                failure
             } else if leases.drained(now).any(|it| ranks.contains(&it)) {
                 Draining::Moving
             } else if 2 * voters.iter().filter(|(voter, _)| ranks.contains(voter)).count() >= voters.len() {

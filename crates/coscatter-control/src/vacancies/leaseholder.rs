@@ -4,7 +4,7 @@
 //! superseded until the successor has caught up. So a move that fails leaves no rank without a launcher.
 
 use super::leases::MAX_MOVES;
-use super::offer::{Cause, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict};
+use super::offer::{Cause, Ending, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict};
 use coscatter_base::{Rank, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub enum Duty {
     /// Start these ranks.
     Take(Cause, Vec<Rank>),
     /// Kill these ranks, which must not join.
-    Kill(Vec<Rank>),
+    Kill(Ending, Vec<Rank>),
     /// Start this rank again on its store, since nobody else runs it.
     TakeBack(Rank),
     /// Count this rank as another's from now on.
@@ -169,7 +169,7 @@ impl Leaseholder {
     /// share, whose ranks must be killed at once.
     pub fn note_failure(&mut self, rank: Rank) -> Option<Vec<Rank>> {
         let id = self.move_of(rank).filter(|it| it.cause != Cause::Return)?.id;
-        Some(self.give_back(id, true))
+        Some(self.give_back(id, Ending::ProgramFailed))
     }
 
     /// This process has stopped, and the job may still count on it.
@@ -235,7 +235,7 @@ impl Leaseholder {
         let is_ours =
             |host: &str| host.strip_prefix(&self.host).is_some_and(|it| it.is_empty() || it.starts_with('-'));
         match progress {
-            Progress::Unclaimed if self.is_new(id) => _ = self.give_back(id, false),
+            Progress::Unclaimed if self.is_new(id) => _ = self.give_back(id, Ending::Lapsed),
             Progress::Unclaimed => {}
             _ if !self.offer.has_taken(id) => {}
             Progress::Renewed(left) => {
@@ -243,13 +243,14 @@ impl Leaseholder {
             }
             Progress::Filled => self.finish(id),
             Progress::FilledInPlace(host) if is_ours(host) => self.finish(id),
-            Progress::FilledInPlace(_) | Progress::Revoked => self.lose(id),
+            Progress::FilledInPlace(_) => self.lose(id, Ending::Lapsed),
+            Progress::Revoked(why) => self.lose(id, *why),
         }
     }
 
     fn expire(&mut self, now: Time) {
         while let Some((&id, _)) = self.ends.iter().find(|(_, end)| now >= **end) {
-            self.lose(id);
+            self.lose(id, Ending::Lapsed);
         }
     }
 
@@ -264,15 +265,15 @@ impl Leaseholder {
         self.joined.push_front(id);
     }
 
-    fn lose(&mut self, id: u64) {
-        let ranks = self.give_back(id, false);
-        self.duties.push_back(Duty::Kill(ranks));
+    fn lose(&mut self, id: u64, why: Ending) {
+        let ranks = self.give_back(id, why);
+        self.duties.push_back(Duty::Kill(why, ranks));
     }
 
     /// An epoch can begin with a process that has just been killed, so those count as stopped.
-    fn give_back(&mut self, id: u64, has_failed: bool) -> Vec<Rank> {
+    fn give_back(&mut self, id: u64, why: Ending) -> Vec<Rank> {
         self.offer.given_back.truncate(MAX_MOVES);
-        self.offer.given_back.insert(0, (id, has_failed));
+        self.offer.given_back.insert(0, (id, why));
         let Some(lost) = self.remove(id) else { return Vec::new() };
         self.successors_in(&lost).into_iter().for_each(|it| self.note_stopped(it));
         self.ranks_in(&lost)

@@ -3,7 +3,7 @@
 //! Invariant: none is recorded that has a rank or a holder among the ranks of another. Any two majorities share a voter,
 //! so an owner and its partner are never both given away, whoever leads. Nor do the leases together have half of the voters.
 
-use super::offer::{Cause, Move, Offer};
+use super::offer::{Cause, Ending, Move, Offer};
 use super::poll::can_do_without;
 use coscatter_base::{MemberInfo, Rank, Roster, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +15,8 @@ pub(super) struct Lease {
     pub of: Move,
     pub recorded_at: Time,
     until: Time,
-    /// The move is not to go on.
-    is_revoked: bool,
+    /// Why the move is not to go on.
+    ending: Option<Ending>,
     /// The takers that have given back their shares. The first revokes the move, and the last ends its lease.
     given_back: BTreeSet<u64>,
     predecessors: Vec<MemberInfo>,
@@ -52,7 +52,11 @@ impl Leases {
     }
 
     pub fn is_revoked(&self, id: u64) -> bool {
-        self.0.get(&id).is_some_and(|it| it.is_revoked)
+        self.ending(id).is_some()
+    }
+
+    pub fn ending(&self, id: u64) -> Option<Ending> {
+        self.0.get(&id)?.ending
     }
 
     /// The recent moves of which all shares have been given back.
@@ -69,8 +73,8 @@ impl Leases {
         self.0.retain(|id, _| !ids.contains(id));
     }
 
-    pub fn revoke(&mut self, id: u64) {
-        self.0.entry(id).and_modify(|it| it.is_revoked = true);
+    pub fn revoke(&mut self, id: u64, why: Ending) {
+        self.0.entry(id).and_modify(|it| _ = it.ending.get_or_insert(why));
     }
 
     /// The ranks of drained hosts that are being started elsewhere.
@@ -95,17 +99,16 @@ impl Leases {
             && holders.is_disjoint(&leased)
             && !of.ranks().any(|it| leased.contains(&it));
         if is_allowed {
-            let (is_revoked, given_back) = Default::default();
-            self.0.insert(of.id, Lease { of, recorded_at: now, until, is_revoked, given_back, predecessors });
+            let (ending, given_back) = Default::default();
+            self.0.insert(of.id, Lease { of, recorded_at: now, until, ending, given_back, predecessors });
         }
         is_allowed
     }
 
     /// Gives the move, if this voter has its lease, and the taker still had its share.
-    pub fn give_back(&mut self, id: u64, taker: u64) -> Option<Move> {
-        let Lease { of, is_revoked, given_back, .. } =
-            self.0.get_mut(&id).filter(|it| it.of.involves(taker))?;
-        *is_revoked = true;
+    pub fn give_back(&mut self, id: u64, taker: u64, why: Ending) -> Option<Move> {
+        let Lease { of, ending, given_back, .. } = self.0.get_mut(&id).filter(|it| it.of.involves(taker))?;
+        ending.get_or_insert(why);
         given_back.insert(taker).then(|| of.clone())
     }
 

@@ -29,8 +29,9 @@ mod restarted;
 mod seeds;
 mod takers;
 
+pub use deputies::Copying;
 pub use leaseholder::{Duty, Leaseholder};
-pub use offer::{Cause, Draining, Move, Offer, Process, Purpose, Reply, Verdict};
+pub use offer::{Cause, Draining, Ending, Move, Offer, Process, Purpose, Reply, Verdict};
 pub use seeds::reserve_seeds;
 
 use crate::commit::coordinator::Coordinator;
@@ -66,6 +67,8 @@ pub(crate) struct Vacancies {
     pub doubt: seeds::Doubt,
     pub heirs: heirs::Heirs,
     pub deputy: deputies::Deputy,
+    /// A deputy for which this rank's join waits has fetched more.
+    pub has_deputy_advanced: bool,
     holder: Holder,
     leases: Leases,
     drains: Drains,
@@ -79,7 +82,7 @@ pub(crate) struct Vacancies {
     takers: Takers,
 }
 
-fn lease_time(settings: &Settings) -> Duration {
+pub(crate) fn lease_time(settings: &Settings) -> Duration {
     settings.timeout + LEASE_MARGIN
 }
 
@@ -204,13 +207,18 @@ impl Vacancies {
     }
 
     fn take_back(&mut self, offer: &Offer) {
-        for &(id, has_failed) in &offer.given_back {
+        for &(id, why) in &offer.given_back {
             self.stop_granting(id);
-            let ended = self.leases.give_back(id, offer.taker);
-            ended
-                .filter(|it| has_failed && it.cause == Cause::Drain)
-                .iter()
-                .for_each(|it| self.drains.fail(it));
+            self.leases.give_back(id, offer.taker, why).iter().for_each(|it| self.drains.end(it, why));
+        }
+    }
+
+    /// A deputy has no third copies for these `ranks`, so no drain or return is to move them.
+    fn hear_declined(&mut self, now: Time, ranks: &BTreeSet<Rank>) {
+        let is_meant = |it: &&Move| it.cause != Cause::Loss && it.ranks().any(|rank| ranks.contains(&rank));
+        for id in Vec::from_iter(self.leases.moves(now).filter(is_meant).map(|it| it.id)) {
+            self.stop_granting(id);
+            self.leases.revoke(id, Ending::NoThirdCopies);
         }
     }
 
@@ -239,7 +247,7 @@ impl Vacancies {
         let of_taken = |it: &Move| {
             let progress = it
                 .outcome(offer.taker, coordinator.epoch_config.epoch.number, roster)
-                .or(self.leases.is_revoked(it.id).then_some(Progress::Revoked))
+                .or(self.leases.ending(it.id).map(Progress::Revoked))
                 .or(self.grants.get(&it.id).map(|grant| Progress::Renewed(grant.until.saturating_sub(now))));
             Some((it.id, progress?))
         };
@@ -356,6 +364,8 @@ impl Vacancies {
                     poll.hear_deputy(mail, coordinator, from);
                 }
             }
+            (Message::Copying, _) => self.has_deputy_advanced = coordinator.is_none(),
+            (Message::Declined(ranks), _) => self.hear_declined(mail.now, &ranks),
             (Message::Request(asked, holders, is_renewal), Some(coordinator)) if coordinator.keeps_log() => {
                 let (roster, span) = (&coordinator.roster, [mail.now, mail.now + lease_time(settings)]);
                 self.release_dead_takers(mail, settings, roster);

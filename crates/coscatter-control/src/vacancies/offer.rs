@@ -18,12 +18,23 @@ pub struct Offer {
     pub purpose: Purpose,
     /// The moves whose ranks it is starting. This renews their leases.
     pub taken: Vec<Move>,
-    /// The last few moves for which it runs no process, and never will. Each says whether the program has failed.
-    pub given_back: Vec<(u64, bool)>,
+    /// The last few moves for which it runs no process, and never will.
+    pub given_back: Vec<(u64, Ending)>,
     /// Processes of its own that have stopped, while it is not known that their ranks have others.
     pub stopped: Vec<Process>,
     /// Its machine's last launcher has left commits in their stores, and it has not seen the job go on since.
     pub has_commits: bool,
+}
+
+/// Why a taker has given back its share of a move.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// Its lease has run out or been revoked. It can be tried again.
+    Lapsed,
+    /// The program has ended before it joined.
+    ProgramFailed,
+    /// A deputy has declined.
+    NoThirdCopies,
 }
 
 /// Why an [`Offer`] is made.
@@ -154,6 +165,8 @@ pub enum Draining {
     Moving,
     /// The program has ended there before it joined.
     Failed,
+    /// A host that stays could not keep third copies of its blocks.
+    NoThirdCopies,
     /// No rank runs on a host of that name. Once all have caught up, this says whether the job has lost a block.
     NoRanks(Option<bool>),
 }
@@ -163,8 +176,9 @@ pub enum Draining {
 pub(super) enum Progress {
     /// Its lease lasts so long from the offer.
     Renewed(Duration),
-    /// Another taker has given back its share, the move must give way to a takeover, or it is over without this share.
-    Revoked,
+    /// Another taker has given back its share, a deputy has declined, the move must give way to a takeover, or it is over
+    /// without this share.
+    Revoked(Ending),
     /// An epoch has begun with successors for this share.
     Filled,
     /// The same, but they run on the old stores, and on the old host, which has this name.
@@ -306,7 +320,7 @@ impl Move {
         Some(match self.share(taker).find(|it| !it.is_unchanged(roster)) {
             _ if self.share(taker).any(|it| !it.is_in_place(roster)) => Progress::Filled,
             Some(seat) => Progress::FilledInPlace(seat.host.clone()),
-            None => Progress::Revoked,
+            None => Progress::Revoked(Ending::Lapsed),
         })
     }
 }

@@ -8,7 +8,7 @@
 
 use super::Vacancies;
 use super::missed::{has_closed_ports, has_successor, lost_hosts, missed_ranks, vacant_ranks};
-use super::offer::{Cause, Move};
+use super::offer::{Cause, Ending, Move};
 use super::poll::can_do_without;
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{Rank, Roster, Settings};
@@ -46,7 +46,7 @@ impl Vacancies {
         let ids = Vec::from_iter(in_the_way.map(|it| it.id));
         for &id in &ids {
             self.stop_granting(id);
-            self.leases.revoke(id);
+            self.leases.revoke(id, Ending::Lapsed);
         }
         self.leases.moves(mail.now).any(|it| ids.contains(&it.id))
     }
@@ -62,7 +62,7 @@ impl Vacancies {
                 && has_closed_ports(mail, roster, rank);
             if is_dead {
                 self.stop_granting(id);
-                self.leases.give_back(id, taker);
+                self.leases.give_back(id, taker, Ending::Lapsed);
             }
         }
     }

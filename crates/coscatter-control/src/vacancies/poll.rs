@@ -46,6 +46,10 @@ pub(super) enum Message {
     /// To a deputy: the owners of whose blocks it is to keep third copies.
     Appoint(EpochId, Vec<Rank>),
     Appointed,
+    /// From a deputy to the ranks that wait to join: it has fetched more.
+    Copying,
+    /// From a deputy to the voters: it has no third copies for the move of these ranks.
+    Declined(BTreeSet<Rank>),
     /// The move, ranks that together have all blocks, and whether it is a renewal.
     Request(Move, BTreeSet<Rank>, bool),
     Recorded,

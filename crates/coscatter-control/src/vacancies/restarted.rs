@@ -60,7 +60,9 @@ impl Vacancies {
             | Message::Recorded
             | Message::Ping
             | Message::Appoint(..)
-            | Message::Appointed => return false,
+            | Message::Appointed
+            | Message::Copying
+            | Message::Declined(_) => return false,
         };
         answer.into_iter().for_each(|it| directory.post_poll(from, encode(&(id, number, it))));
         true

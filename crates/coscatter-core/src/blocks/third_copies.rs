@@ -4,8 +4,9 @@
 //! commit in the old epoch, and go when all ranks have caught up in the next, or as soon as a disk refuses a block.
 
 use super::Results;
-use coscatter_base::{BlockId, EpochId, Rank, Round};
+use coscatter_base::{BlockId, EpochId, Rank};
 use coscatter_channel::Mail;
+use coscatter_control::Copying;
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -24,7 +25,9 @@ impl ThirdCopies {
     pub fn give_room(&mut self) {
         self.kept.clear();
         if !self.owners.is_empty() && !std::mem::replace(&mut self.lacks_room, true) {
-            tracing::warn!("a disk has refused a block, so this rank keeps no third copies while ranks move");
+            tracing::warn!(
+                "a disk has refused a block, so this rank keeps no third copies, and the move fails"
+            );
         }
     }
 
@@ -34,8 +37,8 @@ impl ThirdCopies {
 }
 
 impl Results {
-    /// Fetches third copies of the blocks of just these `owners`. Gives the last commit, unless it still lacks some.
-    pub fn keep_third_copies(&mut self, mail: &mut Mail, mut owners: Vec<Rank>) -> Option<Round> {
+    /// Fetches third copies of the blocks of just these `owners`.
+    pub fn keep_third_copies(&mut self, mail: &mut Mail, mut owners: Vec<Rank>) -> Copying {
         self.drop_third_copies();
         self.third_copies.lacks_room &= !owners.is_empty();
         owners.retain(|_| !self.third_copies.lacks_room);
@@ -43,9 +46,10 @@ impl Results {
             if !owners.is_empty()
                 && self.block_store.written.iter().any(|id| id.round > self.commit_state.decided())
             {
-                return None;
+                return Copying::Waiting;
             }
-            let primaries = self.holders.as_ref()?.roster.topology().primaries(mail.me);
+            let Some(holders) = &self.holders else { return Copying::Waiting };
+            let primaries = holders.roster.topology().primaries(mail.me);
             let (held, before) = ([&[mail.me], &primaries[..], &owners].concat(), self.third_blocks());
             self.third_copies.kept.extend(&owners);
             (self.third_copies.owners, self.third_copies.wanted_in) = (owners, self.epoch());
@@ -54,7 +58,15 @@ impl Results {
             self.mend(mail);
             (&before - &self.third_blocks()).into_iter().for_each(|id| self.block_store.discard(id));
         }
-        (self.third_copies_wanted() == 0).then(|| self.commit_state.last_commit())
+        if self.third_copies.lacks_room {
+            Copying::NoRoom
+        } else if self.third_copies_wanted() == 0 {
+            Copying::Done(self.commit_state.last_commit())
+        } else if self.take_progress() {
+            Copying::Advancing
+        } else {
+            Copying::Waiting
+        }
     }
 
     /// They all go together, since a takeover needs one holder for all of an owner's blocks.

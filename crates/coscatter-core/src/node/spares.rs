@@ -1,9 +1,9 @@
 //! What a rank does for a spare machine: it answers offers, and says which blocks it holds.
 
-use super::Node;
+use super::{Action, Node, Notice};
 use crate::blocks::Results;
 use coscatter_base::{BlockId, Malformed, Rank, Time};
-use coscatter_control::{Offer, Reply};
+use coscatter_control::{Copying, Offer, Reply};
 use std::net::SocketAddr;
 
 impl Node {
@@ -29,11 +29,14 @@ impl Node {
     }
 
     pub(super) fn serve_as_deputy(&mut self) {
+        let mut has_advanced = self.control.take_deputys_progress();
         if self.untold_epoch.is_none() {
             let owners = self.control.deputy_for(self.mail.now);
-            let has_copied = self.results.keep_third_copies(&mut self.mail, owners);
-            self.control.note_third_copies(has_copied);
+            let copying = self.results.keep_third_copies(&mut self.mail, owners);
+            self.control.note_third_copies(&mut self.mail, copying);
+            has_advanced |= copying == Copying::Advancing && self.joining.is_some();
         }
+        self.out.extend(has_advanced.then_some(Action::Notice(Notice::CatchingUp)));
     }
 
     pub(super) fn vacancy_message(&mut self, from: Rank, body: &[u8]) -> Result<(), Malformed> {

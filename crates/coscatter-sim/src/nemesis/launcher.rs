@@ -6,7 +6,7 @@ use crate::job::{Exit, Job};
 use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Rank, Roster, Stop, Time};
-use coscatter_control::{Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
+use coscatter_control::{Duty, Ending, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -111,7 +111,12 @@ impl Launcher {
             is_busy = true;
             match duty {
                 Duty::Take(_, ranks) => self.take(job, &ranks, mishap.take()),
-                Duty::Kill(ranks) => self.kill(job, &ranks),
+                Duty::Kill(why, ranks) => {
+                    if why == Ending::NoThirdCopies && matches!(self.purpose, Purpose::Return(_)) {
+                        self.purpose = Purpose::Watch;
+                    }
+                    self.kill(job, &ranks)
+                }
                 Duty::TakeBack(rank) => self.start(job, rank, &voters.addresses),
                 Duty::LetGo(rank) => _ = self.members.remove(&rank),
             }

@@ -21,7 +21,9 @@ pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::store::{history_in_store, read_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
-pub use coscatter_control::{Cause, Draining, Duty, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
+pub use coscatter_control::{
+    Cause, Draining, Duty, Ending, Leaseholder, Offer, Process, Purpose, Reply, Verdict,
+};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use courier::Courier;

@@ -105,12 +105,45 @@ fn a_deputy_keeps_all_its_copies_until_the_successor_has_all() {
     assert_eq!([0, 1].map(|pid| blocks(&site, pid)), [all; 2]);
 }
 
+/// Host 2 of three is to move, and no host that stays has room. Gives the machine that has its rank, once an epoch has begun.
+fn move_without_room(site: &mut Site, kind: Kind) -> Option<usize> {
+    site.start_successors(kind, 2);
+    (0..2).for_each(|pid| site.trial.job.processes[pid].disk.health = Health::Full);
+    site.trial.job.judge.bad_disks.extend([Rank(0), Rank(1)]);
+    let end = site.trial.now() + ms(1000);
+    site.advance_until(|site| site.has_begun(Rank(2)) || site.trial.now() > end);
+    site.until("an epoch", |site| site.has_begun(Rank(2)));
+    (0..2).for_each(|pid| site.trial.job.processes[pid].disk.health = Health::Sound);
+    site.machine_of(2)
+}
+
 #[test]
-fn a_drain_goes_on_if_a_disk_has_no_room_for_third_copies() {
+fn ranks_stay_where_they_were_if_a_disk_has_no_room_for_third_copies() {
+    for (kind, machine) in [(Kind::Drain, 2), (Kind::Return, 3)] {
+        let mut site = Site::of(3, 1, 1);
+        assert_eq!(move_without_room(&mut site, kind), Some(machine));
+        site.commit();
+    }
+}
+
+#[test]
+fn a_host_is_taken_over_that_is_lost_after_a_move_had_no_room_for_third_copies() {
+    for (kind, lost) in [Kind::Drain, Kind::Return].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut site = Site::of(3, 1, 2);
+        move_without_room(&mut site, kind);
+        site.unplug(lost);
+        site.commit();
+    }
+}
+
+#[test]
+fn a_host_that_is_switched_off_in_its_drain_is_taken_over_without_room_for_third_copies() {
     let mut site = Site::of(3, 1, 1);
     site.trial.job.processes[0].disk.health = Health::Full;
+    site.trial.job.judge.bad_disks.insert(Rank(0));
     let taker = site.start_successors(Kind::Drain, 2);
-    site.until("the drain", |site| site.machine_of(2) == Some(taker) && site.has_begun(Rank(2)));
+    site.unplug(2);
+    site.until("the takeover", |site| site.machine_of(2) == Some(taker) && site.has_begun(Rank(2)));
     site.trial.job.processes[0].disk.health = Health::Sound;
     site.commit();
 }
@@ -145,16 +178,4 @@ fn a_host_that_is_killed_as_a_drain_shuts_out_voters_is_taken_over_without_a_wai
 #[should_panic(expected = "was drained")]
 fn known_issue_absorbers_wait_for_the_timeout_if_a_host_is_killed_as_a_drain_shuts_out_voters() {
     [3, 4].into_iter().for_each(|hosts| kill_each_host_as_each_other_is_drained(hosts, 2, 0));
-}
-
-#[test]
-#[should_panic(expected = "waited a minute for a commit")]
-fn known_issue_a_host_that_is_lost_in_a_move_without_third_copies_is_waited_for() {
-    let mut site = Site::of(3, 1, 2);
-    site.trial.job.processes[0].disk.health = Health::Full;
-    site.start_successors(Kind::Drain, 2);
-    site.advance_until(|site| site.has_begun(Rank(2)));
-    site.trial.job.processes[0].disk.health = Health::Sound;
-    site.unplug(1);
-    site.commit();
 }
