@@ -246,7 +246,7 @@ impl<'a> Standby<'a> {
                 self.courier.add_seeds(&seeds);
                 self.change_bookmark(|it| it.reserve_seeds = seeds);
             }
-            Note::Leased(_) => {}
+            Note::Leased(_) | Note::LastLeases(..) => {}
             Note::Listens(rank, address) => _ = self.addresses.insert(rank, address),
             Note::Closed => (self.has_closed, self.absence) = (true, None),
             Note::Joined(rank, name) => {

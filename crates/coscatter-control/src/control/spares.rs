@@ -4,7 +4,7 @@ use super::{Control, Output};
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Met;
 use crate::recovery::Attempt;
-use crate::vacancies::{Copying, Draining, Offer, Process, Reply, Verdict, lease_time};
+use crate::vacancies::{Copying, Draining, LastLeases, Offer, Process, Reply, Verdict, lease_time};
 use coscatter_base::{BlockId, Malformed, Rank, Roster, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
@@ -24,6 +24,20 @@ impl Control {
     /// Other launchers may have taken over ranks of this job, so a start that lacks their stores waits, at most until `limit`.
     pub fn await_heirs(&mut self, limit: Time) {
         self.vacancies.heirs.limit = limit;
+    }
+
+    /// The leases of a voter that is stopping.
+    pub fn last_leases(&self, mail: &Mail) -> Option<LastLeases> {
+        let coordinator = self.coordinator.as_ref().filter(|it| it.epoch_config.epoch.has_voter(mail.me))?;
+        Some(
+            self.vacancies
+                .last_leases(mail.now, coordinator.roster.member_infos()[mail.me.index()].incarnation),
+        )
+    }
+
+    /// Takes on those of a process that stopped so long before this one's start.
+    pub fn inherit_leases(&mut self, last: LastLeases, ago: Duration) {
+        self.vacancies.inherit_leases(&self.settings, last, ago);
     }
 
     /// Greets the voters once in each timeout in which this process misses a peer. They answer if it has been superseded.

@@ -59,6 +59,11 @@ impl Leases {
         self.0.get(&id)?.ending
     }
 
+    /// When each ends, counted from `now`.
+    pub fn ends(&self, now: Time) -> BTreeMap<u64, Time> {
+        self.live(now).map(|it| (it.of.id, it.until - now)).collect()
+    }
+
     /// The recent moves of which all shares have been given back.
     pub fn released(&self) -> Vec<u64> {
         self.0.values().filter(|it| !it.is_held()).map(|it| it.of.id).take(MAX_MOVES).collect()

@@ -32,6 +32,7 @@ mod takers;
 pub use deputies::Copying;
 pub use leaseholder::{Duty, Leaseholder};
 pub use offer::{Cause, Draining, Ending, Move, Offer, Process, Purpose, Reply, Verdict};
+pub use reserves::LastLeases;
 pub use seeds::reserve_seeds;
 
 use crate::commit::coordinator::Coordinator;

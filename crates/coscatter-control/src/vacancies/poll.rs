@@ -3,7 +3,7 @@
 use super::holder::Question;
 use super::offer::Move;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{EpochId, MemberInfo, Rank, Time};
+use coscatter_base::{EpochId, Incarnation, MemberInfo, Rank, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,8 +32,8 @@ pub(super) struct Petition {
     pub predecessors: Vec<MemberInfo>,
     /// The moves that their takers have given back. No offer reaches a reserve.
     pub released: Vec<u64>,
-    /// One of those had shut out the receiver's predecessor.
-    pub was_moved: bool,
+    /// The process that the roster has for the receiver's rank.
+    pub voter: Incarnation,
     /// The sender finds the ports of all the lost ranks' hosts closed.
     pub has_closed_ports: bool,
 }

@@ -4,9 +4,10 @@
 //! their stores: the first voter that runs polls in the leader's place, and asks them for their votes by post.
 //!
 //! A reserve votes only for ranks that it has itself hailed in vain: for a whole timeout, or for a second if their ports are
-//! closed. It has forgotten its predecessor's leases, so it does not vote before those have run out. That wait is needless
-//! if a move has shut out the predecessor: since that was granted, every lease has been renewed by a majority without it.
+//! closed. It has forgotten its predecessor's leases, so it does not vote before those have run out. But a predecessor that
+//! was shut out leaves a list of them, and the reserve waits only until those have been given back.
 
+use super::leases::MAX_MOVES;
 use super::missed::{has_closed_ports, is_given_up, lost_hosts, missed_ranks};
 use super::offer::{Cause, Offer, Purpose};
 use super::poll::{Message, POLL_LIFE, Petition};
@@ -15,12 +16,21 @@ use super::{Vacancies, lease_time};
 use crate::commit::coordinator::Coordinator;
 use crate::membership::directory::Directory;
 use coscatter_base::codec::encode;
-use coscatter_base::{Rank, Roster, Settings, Time};
+use coscatter_base::{Incarnation, Rank, Roster, Settings, Time};
 use coscatter_channel::Mail;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const CLOSED_PORT_WAIT: Duration = Duration::from_secs(1);
+
+/// The leases that a voter had as it stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastLeases {
+    voter: Incarnation,
+    /// By the move's id. They count from the stop, and on a reserve from its start.
+    ends: BTreeMap<u64, Time>,
+}
 
 /// Who can poll for leases, as one voter sees it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -39,8 +49,8 @@ pub(super) struct Reserves {
     pub poller: Poller,
     /// Without a leader: the ranks that have been given up, and have been started again on their stores.
     restarted: BTreeSet<Rank>,
-    /// Without a leader: the voters that a failed move was to replace.
-    moved: BTreeSet<Rank>,
+    /// Without a leader: the moves that have been given back, newest first.
+    released: Vec<u64>,
     /// Who has last had a lease for a return, and until when the ranks that it shut out may be taken back.
     returning: Option<(u64, Time)>,
     post_at: Time,
@@ -50,6 +60,8 @@ pub(super) struct Reserves {
     answered: BTreeMap<Rank, Time>,
     /// On a reserve: when it has first and last hailed each rank that has not answered since.
     hailed: BTreeMap<Rank, [Time; 2]>,
+    /// On a reserve: those of its predecessor that have not been given back.
+    inherited: Option<LastLeases>,
 }
 
 impl Reserves {
@@ -82,6 +94,17 @@ impl Reserves {
 }
 
 impl Vacancies {
+    /// For a voter of this name that records no further lease.
+    pub fn last_leases(&self, now: Time, voter: Incarnation) -> LastLeases {
+        LastLeases { voter, ends: self.leases.ends(now) }
+    }
+
+    /// Takes on those of a process that stopped so long `ago`. After a lease's time, another reserve could have voted in between.
+    pub fn inherit_leases(&mut self, settings: &Settings, mut last: LastLeases, ago: Duration) {
+        last.ends.values_mut().for_each(|end| *end = end.saturating_sub(ago));
+        self.reserves.inherited = (ago < lease_time(settings)).then_some(last);
+    }
+
     /// Finds out who can poll. A stand-in asks the reserves for the votes that its polls lack.
     pub fn call_reserves(
         &mut self,
@@ -109,12 +132,13 @@ impl Vacancies {
             || 2 * running.len() > voters.len()
             || coordinator.leader().iter().any(runs)
         {
-            (reserves.poller, reserves.answered, reserves.moved) = Default::default();
+            (reserves.poller, reserves.answered, reserves.released) = Default::default();
             return;
         }
-        reserves
-            .moved
-            .extend(voters.iter().map(|it| it.0).filter(|it| !runs(it) && self.leases.has_released(*it)));
+        let released = self.leases.released();
+        reserves.released.retain(|it| !released.contains(it));
+        reserves.released.splice(..0, released);
+        reserves.released.truncate(MAX_MOVES);
         let restarted = voters.iter().filter_map(|&(rank, _)| {
             successor(rank)
                 .filter(|it| it.store == coordinator.roster.member_infos()[rank.index()].store)
@@ -149,8 +173,8 @@ impl Vacancies {
                     is_renewal: poll.is_renewal,
                     voters: coordinator.roster.topology().voters(),
                     predecessors: poll.of.predecessors(&coordinator.roster),
-                    released: self.leases.released(),
-                    was_moved: reserves.moved.contains(&reserve.rank),
+                    released: reserves.released.clone(),
+                    voter: coordinator.roster.member_infos()[reserve.rank.index()].incarnation,
                     has_closed_ports: poll
                         .of
                         .ranks()
@@ -166,7 +190,7 @@ impl Vacancies {
         &mut self,
         (now, settings): (Time, &Settings),
         directory: &mut Directory,
-        Petition { of, holders, is_renewal, voters, predecessors, released, was_moved, has_closed_ports }: Petition,
+        Petition { of, holders, is_renewal, voters, predecessors, released, voter, has_closed_ports }: Petition,
     ) -> bool {
         self.leases.release(&released);
         let hailed = &mut self.reserves.hailed;
@@ -177,7 +201,12 @@ impl Vacancies {
         }
         let wait = if has_closed_ports { CLOSED_PORT_WAIT.min(settings.timeout) } else { settings.timeout };
         let is_missed = |rank| hailed.get(&rank).is_some_and(|&[first, _]| now >= first + wait);
-        (was_moved || now >= lease_time(settings))
+        let inherited = self.reserves.inherited.as_mut().filter(|it| it.voter == voter);
+        let has_none_left = inherited.is_some_and(|it| {
+            it.ends.retain(|id, end| now < *end && !released.contains(id));
+            it.ends.keys().all(|&id| id == of.id)
+        });
+        (has_none_left || now >= lease_time(settings))
             && (is_renewal || of.ranks().all(is_missed))
             && self.leases.record([now, now + lease_time(settings)], (of, predecessors), &voters, &holders)
     }

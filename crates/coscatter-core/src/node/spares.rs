@@ -3,7 +3,7 @@
 use super::{Action, Node, Notice};
 use crate::blocks::Results;
 use coscatter_base::{BlockId, Malformed, Rank, Time};
-use coscatter_control::{Copying, Offer, Reply};
+use coscatter_control::{Copying, LastLeases, Offer, Reply};
 use std::net::SocketAddr;
 
 impl Node {
@@ -15,6 +15,16 @@ impl Node {
     /// For a job on several launchers: a start that lacks stores which one may have taken over waits, at most until `limit`.
     pub fn await_heirs(&mut self, limit: Time) {
         self.control.await_heirs(limit);
+    }
+
+    /// The leases of a voter that gets no further event. Only the next process of its rank may be given them.
+    pub fn last_leases(&self) -> Option<LastLeases> {
+        self.control.last_leases(&self.mail)
+    }
+
+    /// Takes on those of a process that stopped so long before this one's start.
+    pub fn inherit_leases(&mut self, last: LastLeases, ago: Time) {
+        self.control.inherit_leases(last, ago);
     }
 
     /// The reply to a spare, unless this rank has stopped. Like an event, it can leave work and actions.

@@ -65,6 +65,8 @@ pub struct Process {
     pub exit: Option<(Exit, Time)>,
     /// What [`Job::has_cause`] said when it stopped.
     pub had_cause: bool,
+    /// What it has left to its launcher's next process, and when.
+    pub last_leases: Option<(coscatter_control::LastLeases, Time)>,
     last_standing: causes::Standing,
     /// The messages that it has sent and received for liveness, votes, the log and recoveries.
     pub control_messages: u64,
@@ -245,6 +247,7 @@ impl Job {
             roster: None,
             exit: None,
             had_cause: false,
+            last_leases: None,
             last_standing: causes::Standing::default(),
             control_messages: 0,
             merged: (0, 1.0),

@@ -59,6 +59,9 @@ impl Job {
                 process.caller.answered(&mut self.judge, ticket, answer)?
             }
             Notice::Stopped(stop) => {
+                let node =
+                    process.node.as_ref().filter(|_| matches!(stop, coscatter_base::Stop::Superseded { .. }));
+                process.last_leases = node.and_then(|it| Some((it.last_leases()?, now)));
                 self.processes[pid].had_cause = self.has_cause(pid, &stop);
                 self.processes[pid].exit = Some((Exit::Stopped(stop), now));
             }

@@ -154,7 +154,13 @@ impl Launcher {
             let last = job.net.ends.iter().rposition(|it| (it.rank, it.machine) == (rank, self.machine));
             let disk = last.map(|pid| std::mem::take(&mut job.processes[pid].disk));
             let disk = disk.unwrap_or_else(|| Disk::empty(&mut job.agenda.rng));
-            self.processes.insert(rank, start(job, (rank, self.machine), disk, voters));
+            let pid = start(job, (rank, self.machine), disk, voters);
+            self.processes.insert(rank, pid);
+            if let Some((leases, at)) = last.and_then(|it| job.processes[it].last_leases.take())
+                && let Some(node) = &mut job.processes[pid].node
+            {
+                node.inherit_leases(leases, job.agenda.now - at);
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 use crate::Config;
 use coscatter_base::{Incarnation, Rank, Roster};
+use coscatter_control::LastLeases;
 use coscatter_os::growing_a_file;
 use coscatter_os::standard_streams;
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
@@ -16,6 +17,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const NAME: &str = "coscatter-logbook";
 
@@ -34,6 +36,8 @@ pub enum Note {
     Listens(Rank, SocketAddr),
     /// A newer process has shut out the launcher's. To restart that would shut the newer out in turn.
     Superseded(Rank),
+    /// The leases of a voter that was shut out, and the machine's uptime then. The next process of that rank strikes them out.
+    LastLeases(Rank, Option<(LastLeases, Duration)>),
     /// The job has closed, so it misses nobody.
     Closed,
 }
@@ -127,6 +131,20 @@ impl Entry {
         self.name.inspect(|_| self.note_superseded());
     }
 
+    pub fn leave_leases(&self, leases: LastLeases, uptime: Duration) {
+        self.append(&Note::LastLeases(self.rank, Some((leases, uptime))));
+    }
+
+    /// No later process may get them too, since it would not know what this one has recorded.
+    pub fn take_leases(&self) -> Option<(LastLeases, Duration)> {
+        let left = parse(&self.text()).fold(None, |known, note| match note {
+            Note::LastLeases(rank, left) if rank == self.rank => left,
+            _ => known,
+        })?;
+        let file = self.open()?;
+        growing_a_file(|| append(&file, &Note::LastLeases(self.rank, None))).is_ok().then_some(left)
+    }
+
     pub fn note_closed(&self) {
         self.append(&Note::Closed);
     }
@@ -155,9 +173,12 @@ impl Entry {
         parse(&self.text()).fold(Contacts::default(), |known, note| match note {
             Note::Voters(voters) => Contacts { voters, ..known },
             Note::ReserveSeeds(reserve_seeds) => Contacts { reserve_seeds, ..known },
-            Note::Leased(_) | Note::Joined(..) | Note::Listens(..) | Note::Superseded(_) | Note::Closed => {
-                known
-            }
+            Note::Leased(_)
+            | Note::LastLeases(..)
+            | Note::Joined(..)
+            | Note::Listens(..)
+            | Note::Superseded(_)
+            | Note::Closed => known,
         })
     }
 

@@ -9,11 +9,11 @@ use crate::bootstrap::key::Key;
 use crate::error::Result;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
-use coscatter_control::reserve_seeds;
+use coscatter_control::{LastLeases, reserve_seeds};
 use coscatter_core::node::{Answer, Notice, Stop};
 use coscatter_data::combine::Block;
 use std::net::SocketAddr;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 pub(crate) struct Observer {
     rank: Rank,
@@ -25,7 +25,7 @@ pub(crate) struct Observer {
     /// If it has a launcher.
     pub contacts: Option<Contacts>,
     /// How long a start waits for other launchers that have taken over ranks.
-    pub patience_for_heirs: std::time::Duration,
+    pub patience_for_heirs: Duration,
     /// A call has failed for lack of a rank, and no round has committed since.
     pub is_held_up: bool,
     /// The round of the last checkpoint, and its bytes.
@@ -64,6 +64,17 @@ impl Observer {
     /// Another process has taken this rank's store.
     pub fn note_ousted(&self) {
         self.for_launcher.iter().for_each(Entry::note_ousted);
+    }
+
+    /// Leaves these to the next process that its launcher starts for this rank.
+    pub fn leave_leases(&self, leases: Option<LastLeases>, uptime: Duration) {
+        if let Some((entry, leases)) = self.for_launcher.as_ref().zip(leases) {
+            entry.leave_leases(leases, uptime);
+        }
+    }
+
+    pub fn take_leases(&self) -> Option<(LastLeases, Duration)> {
+        self.for_launcher.as_ref()?.take_leases()
     }
 
     pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {

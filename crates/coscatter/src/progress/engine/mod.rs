@@ -159,6 +159,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;
             engine.use_contacts();
+            engine.inherit_leases();
             *shared.progress_lock.lock() = Some(engine);
             requests.offer(Arc::<Shared>::downgrade(&shared));
             shared.run(&mut logs)

@@ -40,6 +40,10 @@ impl Clock {
         Clock(Clock(Duration::ZERO).now())
     }
 
+    fn uptime(&self) -> Duration {
+        self.0 + self.now()
+    }
+
     pub fn uptime_at_start(&self) -> Duration {
         self.0
     }
@@ -155,6 +159,9 @@ impl Engine {
                 Message::Status(reply) => drop(reply.send(self.node.status())),
                 Message::Ousted => self.observer.note_ousted(),
                 Message::Halt(end) => {
+                    if matches!(end, End::Broken(_)) {
+                        self.observer.leave_leases(self.node.last_leases(), self.clock.uptime());
+                    }
                     self.halt = Some(end);
                     return None;
                 }
@@ -341,6 +348,15 @@ impl Engine {
         self.reserves[driver as usize].fill();
     }
 
+    pub fn inherit_leases(&mut self) {
+        if let Some((leases, uptime)) = self.observer.take_leases() {
+            self.node.inherit_leases(
+                leases,
+                self.clock.uptime_at_start().checked_sub(uptime).unwrap_or(Duration::MAX),
+            );
+        }
+    }
+
     pub fn use_contacts(&mut self) {
         let Some(contacts) = &self.observer.contacts else { return };
         self.node.set_contacts([&contacts.voters[..], &contacts.reserve_seeds].concat());
@@ -349,6 +365,9 @@ impl Engine {
     }
 
     fn pass_on(&mut self, notice: Notice, driver: Driver) {
+        if matches!(notice, Notice::Stopped(coscatter_base::Stop::Superseded { .. })) {
+            self.observer.leave_leases(self.node.last_leases(), self.clock.uptime());
+        }
         self.observer.note(&notice, self.node.history());
         if matches!(notice, Notice::Roster(_)) {
             self.use_contacts();

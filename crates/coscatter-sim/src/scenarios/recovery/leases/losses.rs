@@ -179,3 +179,17 @@ fn a_host_that_is_killed_as_a_drain_shuts_out_voters_is_taken_over_without_a_wai
 fn known_issue_absorbers_wait_for_the_timeout_if_a_host_is_killed_as_a_drain_shuts_out_voters() {
     [3, 4].into_iter().for_each(|hosts| kill_each_host_as_each_other_is_drained(hosts, 2, 0));
 }
+
+/// The voter's process is killed, so nobody can tell which other leases it had.
+#[test]
+fn a_voter_that_has_lost_its_leases_in_a_failed_drain_votes_only_once_they_have_run_out() {
+    let mut site = Site::with(3, 1, 2, |it| Scenario { timeout: ms(20_000), ..it });
+    let taker = site.start_successors(Kind::Drain, 2);
+    site.trial.job.kill(2);
+    site.kill(1);
+    site.until("the drain to give way", |site| !site.launchers[taker].is_replacing(Rank(2)));
+    site.launchers[2].start(&mut site.trial.job, Rank(2), &site.voters.addresses);
+    let took = site.until("a lease", |site| site.launchers.iter().any(|it| it.is_replacing(Rank(1))));
+    assert!(took > ms(24_000), "a lease was granted after {took:?}");
+    site.commit();
+}
