@@ -9,3 +9,5 @@
 **Test.** `test_a_drained_host_takes_its_ranks_back_if_the_holder_of_its_copies_dies_meanwhile` in `bindings/tests/test_moves_drains.py`, which fails on 0.2.0.
 
 **Cost.** The job first waits for the lease to run out, which takes the timeout and 5 s.
+
+The case that showed it gives its spare a variable of its own, for which [a spare is now refused](bug-spare-of-the-next-case.md). With one `COSCATTER_WORLD` for all, as the changelog advises, and no other change, the job went on after 4.2 s in three of three runs.

@@ -8,7 +8,7 @@
 
 **Fix.** A launch that its launcher does not name needs `COSCATTER_WORLD`. `torchrun` is named by `--rdzv-id`, by its agent on one machine, or by the step of Slurm that has all its agents. Without a name, the scheduler's id is compared too. It does not count as a name, since one allocation can run two jobs.
 
-**Test.** `a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name`. Debian's MPICH cannot spawn, so that case was repeated with a stand-in for its proxy.
+**Test.** `a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name`. Debian's MPICH cannot spawn, so that case was repeated with a stand-in for its proxy. It summed nothing in three of three runs.
 
 **Cost.** One setting under those launchers.
 

@@ -12,4 +12,4 @@ Each change doubles the wait before the next, or two slow disks would undo each 
 **Cost.** One block is fetched again.
 
 **Tests.** `a_block_whose_holder_changes_midway_is_read_from_one_of_its_files`.
-A first start now refuses `resize`, so the case that showed it was run again with that setting given at a restart.
+A first start now refuses `resize`, so the case that showed it was run again with that setting given at a restart. It passed three of three runs.

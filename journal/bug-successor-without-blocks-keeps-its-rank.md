@@ -22,4 +22,16 @@ In the next epoch they are extra replicas, which takeovers and repairs already u
 
 **Cost.** A drain or a return to another store fetches the moved blocks twice, and rounds fail as *unreachable* during the first fetch.
 
-**Still open.** If the deputy lacks the room, or needs over half the join timeout, the move goes on as it used to: `known_issue_a_host_that_is_lost_in_a_move_without_third_copies_is_waited_for`.
+## Without room or time for them
+
+**How it showed.** If the deputy lacked the room, or needed over half the join timeout, the move went on without third copies, and the bug was back.
+
+**Fix.** A fetch may take any time: the deputy tells the successors of its progress, which extends their joins. If it lacks the room, or nothing comes for half the join timeout, it *declines*.
+It has the voters revoke the lease, and answers no roll call with that store for as long as the lease could last. The old launcher starts its ranks again. Neither a drain nor a return tries again, since each try sends the job back to its checkpoint.
+
+**Guessed wrongly.** At first the ranks still moved: their old processes had stopped, so the spare took them over as those of a lost host. After a deputy has declined, they are now left to their launcher for as long as that is heard.
+
+**Tests.** `a_host_is_taken_over_that_is_lost_after_a_move_had_no_room_for_third_copies` was the expected failure. `ranks_stay_where_they_were_if_a_disk_has_no_room_for_third_copies` replaces a test that demanded the move.
+`test_moves_drains.py` has a drain and a return on real processes.
+
+**Cost.** Such a move fails, after one restart of its ranks. To force it, end the old launcher. If that happens during the move, the takeover can wait for the timeout and 8 s more.

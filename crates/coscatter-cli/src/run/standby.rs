@@ -230,8 +230,12 @@ impl<'a> Standby<'a> {
 
     /// Whether it has anything to say to the job.
     fn is_active(&self) -> bool {
-        let Offer { taken, stopped, .. } = self.leases.offer();
-        self.role != Role::Full || !taken.is_empty() || !stopped.is_empty() || self.args.max_absence.is_some()
+        let Offer { taken, stopped, retaken, .. } = self.leases.offer();
+        self.role != Role::Full
+            || !taken.is_empty()
+            || !stopped.is_empty()
+            || !retaken.is_empty()
+            || self.args.max_absence.is_some()
     }
 
     pub fn note(&mut self, note: Note) {

@@ -195,7 +195,7 @@ impl Vacancies {
             return (Cause::Drain, vec![ranks]);
         }
         let mut hosts = lost_hosts(mail, coordinator, settings.timeout);
-        hosts.retain(|ranks| !ranks.iter().any(|it| self.reserves.has_launcher(mail.now, it)));
+        hosts.retain(|ranks| !ranks.iter().any(|&it| self.has_launcher(mail.now, it)));
         hosts.iter_mut().for_each(|ranks| ranks.retain(|it| !moving.contains(it)));
         hosts.retain(|ranks| !ranks.is_empty());
         (Cause::Loss, hosts)

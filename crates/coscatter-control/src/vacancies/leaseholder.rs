@@ -105,8 +105,12 @@ impl Leaseholder {
             Succession::Absent | Succession::Wanted => return,
         };
         if sent >= *self.failed_since.entry(rank).or_insert(now) + patience {
+            let stopped = self.offer.stopped.iter().find(|it| it.rank() == rank).cloned();
             self.forget(rank);
-            self.abandoned.extend((succession == Succession::Failed).then_some(rank));
+            if succession == Succession::Failed {
+                self.abandoned.insert(rank);
+                self.offer.retaken.extend(stopped);
+            }
             self.duties.push_back(Duty::TakeBack(rank));
         }
     }
@@ -161,6 +165,7 @@ impl Leaseholder {
     /// The process of `rank` has itself said that it joined.
     pub fn note_joined(&mut self, rank: Rank) {
         self.offer.has_commits = false;
+        self.offer.retaken.retain(|it| it.rank() != rank);
         self.abandoned.remove(&rank);
         self.move_of(rank).map(|it| it.id).into_iter().for_each(|id| self.finish(id));
     }
@@ -168,6 +173,7 @@ impl Leaseholder {
     /// The process of `rank` has ended. If it was taken from a lost or drained host and has not joined, this gives back its
     /// share, whose ranks must be killed at once.
     pub fn note_failure(&mut self, rank: Rank) -> Option<Vec<Rank>> {
+        self.offer.retaken.retain(|it| it.rank() != rank);
         let id = self.move_of(rank).filter(|it| it.cause != Cause::Return)?.id;
         Some(self.give_back(id, Ending::ProgramFailed))
     }
@@ -192,6 +198,7 @@ impl Leaseholder {
 
     fn forget(&mut self, rank: Rank) {
         self.offer.stopped.retain(|it| it.rank() != rank);
+        self.offer.retaken.retain(|it| it.rank() != rank);
         self.failed_since.remove(&rank);
         self.inherited.remove(&rank);
         self.abandoned.remove(&rank);

@@ -74,6 +74,13 @@ impl Leases {
         self.0.values().any(|it| !it.is_held() && it.of.ranks().any(|it| it == rank))
     }
 
+    /// Whether a move of `rank` has failed for lack of third copies, and no epoch has replaced its process since.
+    pub fn was_declined(&self, rank: Rank) -> bool {
+        self.0
+            .values()
+            .any(|it| it.ending == Some(Ending::NoThirdCopies) && it.of.ranks().any(|it| it == rank))
+    }
+
     pub fn release(&mut self, ids: &[u64]) {
         self.0.retain(|id, _| !ids.contains(id));
     }

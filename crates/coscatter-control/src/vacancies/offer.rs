@@ -24,6 +24,8 @@ pub struct Offer {
     pub stopped: Vec<Process>,
     /// Its machine's last launcher has left commits in their stores, and it has not seen the job go on since.
     pub has_commits: bool,
+    /// Those of them whose ranks it has started again, until these have joined.
+    pub retaken: Vec<Process>,
 }
 
 /// Why a taker has given back its share of a move.
@@ -214,6 +216,7 @@ impl Offer {
             given_back: Vec::new(),
             stopped: Vec::new(),
             has_commits: false,
+            retaken: Vec::new(),
         }
     }
 
@@ -222,6 +225,7 @@ impl Offer {
         matches!(self.purpose, Purpose::Absorb(_) | Purpose::Watch)
             && self.taken.is_empty()
             && self.stopped.is_empty()
+            && self.retaken.is_empty()
     }
 
     /// How often it is made to a job of `size`.

@@ -54,8 +54,8 @@ pub(super) struct Reserves {
     /// Who has last had a lease for a return, and until when the ranks that it shut out may be taken back.
     returning: Option<(u64, Time)>,
     post_at: Time,
-    /// When the launcher of each stopped rank has last said that it would start it again.
-    claimed: BTreeMap<Rank, Time>,
+    /// When the launcher of each stopped rank has last said that it would start it again, and whether it had.
+    claimed: BTreeMap<Rank, (Time, bool)>,
     /// When each reserve has last answered.
     answered: BTreeMap<Rank, Time>,
     /// On a reserve: when it has first and last hailed each rank that has not answered since.
@@ -65,15 +65,9 @@ pub(super) struct Reserves {
 }
 
 impl Reserves {
-    /// Whether a stand-in knows that the host of `rank` has a launcher. A lease would only keep that from starting its ranks.
-    pub fn has_launcher(&self, now: Time, rank: &Rank) -> bool {
-        self.poller == Poller::StandIn
-            && (self.answered.contains_key(rank)
-                || self.claimed.get(rank).is_some_and(|&at| now < at + POLL_LIFE))
-    }
-
     pub fn hear_offer(&mut self, now: Time, offer: &Offer, roster: &Roster) {
-        self.claimed.extend(offer.stopped.iter().filter(|it| it.is_on(roster)).map(|it| (it.rank(), now)));
+        let own = offer.stopped.iter().chain(&offer.retaken).filter(|it| it.is_on(roster));
+        self.claimed.extend(own.map(|it| (it.rank(), (now, offer.retaken.contains(it)))));
     }
 
     /// Whether a returning launcher is to be told to wait. If it hears from no leader, it starts its ranks unasked.
@@ -94,6 +88,15 @@ impl Reserves {
 }
 
 impl Vacancies {
+    /// Whether `rank` is left to the launcher that had it. A stand-in's lease would only keep that from starting it. And after
+    /// a deputy has declined, a takeover would be the same move without third copies.
+    pub(super) fn has_launcher(&self, now: Time, rank: Rank) -> bool {
+        let Reserves { poller, answered, claimed, .. } = &*self.reserves;
+        let is_retaken = claimed.get(&rank).filter(|it| now < it.0 + POLL_LIFE).map(|it| it.1);
+        (*poller == Poller::StandIn && (answered.contains_key(&rank) || is_retaken == Some(false)))
+            || (is_retaken.is_some() && self.leases.was_declined(rank))
+    }
+
     /// For a voter of this name that records no further lease.
     pub fn last_leases(&self, now: Time, voter: Incarnation) -> LastLeases {
         LastLeases { voter, ends: self.leases.ends(now) }
