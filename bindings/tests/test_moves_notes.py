@@ -84,3 +84,14 @@ def test_a_job_that_may_resize_resumes_on_all_machines_after_two_takeovers(job):
     for spare in ["s0", "s1"]:
         job.launch(spare, "--spare", "--resize")
     job.goes_on()
+
+
+def test_a_new_spare_notes_its_ranks_before_they_have_made_its_store(job):
+    job.start([1] * 3)
+    hold = job.touch("hold-s0")
+    job.spare("s0")
+    job.kill("m2")
+    job.wait(lambda: job.events("start", host="s0"), "the rank starts")
+    assert "cannot note" not in job.said("s0") and (job.folder / "s0" / "launcher-s0").exists()
+    hold.unlink()
+    job.finish()

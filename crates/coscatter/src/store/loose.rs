@@ -18,9 +18,9 @@ pub fn history_in_store(store: &Path, rank: Rank) -> Option<u64> {
     coscatter_control::committed_history(&saved).map(|it| it.0)
 }
 
-/// Replaces the file `name` in the folder `store`, whole and durably.
+/// Replaces the file `name` in the folder `store`, whole and durably. A new spare has no store yet, so this makes it.
 pub fn write_in_store(store: &Path, name: &str, text: &str) -> io::Result<()> {
-    let folder = path::open(store, false)?;
+    let folder = path::open(store, true)?;
     let draft =
         format!(".tmp{:016x}", getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
     let mut file = open_in(&folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
