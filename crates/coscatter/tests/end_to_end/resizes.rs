@@ -174,12 +174,12 @@ fn a_start_without_leave_without_most_voters_or_without_a_block_stops_and_change
 }
 
 #[test]
-fn neither_half_of_a_job_resizes_and_only_the_first_goes_on_when_it_is_filled_up_with_empty_stores() {
+fn neither_half_of_a_job_goes_on_with_a_resize_when_it_is_filled_up_with_empty_stores() {
     let machines = machines_after("aabb");
-    for places in ["aaxxx", "yybb", "a", "bb"] {
+    for places in ["aaxx", "aaxxx", "yybb", "a", "bb"] {
         assert_eq!(machines.refusal(places, true), Stop::NoMajority { found: 2, voters: 4 });
     }
-    machines.run("aaxx", true, |world| step(world, 1));
+    machines.run("aaxx", false, |world| step(world, 1));
     assert_eq!(machines.refusal("yybb", true), Stop::NoMajority { found: 2, voters: 4 });
 }
 
