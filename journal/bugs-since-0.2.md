@@ -63,7 +63,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Cases that shared a job's name, or a process, were summed](bug-cases-of-one-name.md)
 - [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
 - [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
-- [A run without a join made the next try another case](bug-check-run-stops-retries.md)
+- [Open in part: a run without a join made the next try another case](bug-check-run-stops-retries.md)
 - [The simulator called a recovery late while a checkpoint crossed narrow connections](bug-checkpoint-called-late.md)
 - [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
 - [Python's `checkpoint` dropped any exception of its `rounds`](bug-checkpoint-swallows-failure.md)
@@ -79,9 +79,10 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A damaged file was deleted before its rank had heard of the commit](bug-damaged-file-of-an-unheard-commit.md)
 - [A repair on a dead disk failed gathers and the close](bug-dead-disk-fails-gathers.md)
 - [A host that was killed in its return was absorbed only after its own lease](bug-dead-takers-lease.md)
+- [A job that always had `--resize` could split](bug-declaration-splits-a-resizing-job.md)
 - [A default store gave a crashed case's results to another](bug-default-store-goes-to-another-case.md)
 - [A block that was deleted just before its commit was never stored again](bug-deleted-block-not-stored-again.md)
-- [A case in the background resumed the last one's store](bug-detached-case-resumes-the-last.md)
+- [Open in part: a case in the background resumed the last one's store](bug-detached-case-resumes-the-last.md)
 - [A drain gave up the only good copy of a block](bug-drain-gives-up-only-good-copy.md)
 - [A drain succeeded on another job's word](bug-drain-hears-other-job.md)
 - [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
@@ -98,6 +99,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [An export took a restored copy together with its original](bug-export-mixes-timelines.md)
 - [After a power loss, a finished export held the earlier round](bug-export-not-durable.md)
 - [One unreadable block stopped every export](bug-export-stops-at-one-file.md)
+- [An export from stale logs gave an older round as the last](bug-export-trusts-stale-logs.md)
 - [An export made a private file readable by all](bug-export-widens-permissions.md)
 - [A fault of an absorber during a host's return lost blocks, or stopped the job](bug-fault-during-return.md)
 - [A limit on file size that fell during `local` could end the program](bug-file-size-limit-ends-program.md)
@@ -109,6 +111,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [The packaged crates do not build under a foreign `PROTOC`](bug-foreign-protoc.md)
 - [A forged number of ranks made a rank allocate without bound](bug-forged-count-of-ranks.md)
 - [A forked child's `add` succeeded, and its writes were lost](bug-forked-add-is-lost.md)
+- [Open: a forked child keeps the room of an accumulation's scratch file](bug-forked-child-keeps-spill-file.md)
 - [Fortran: a checkpoint saved the wrong bytes, and `out=` wrote over other components](bug-fortran-assumed-rank.md)
 - [Fortran: a checkpoint failed once a rank had no particles](bug-fortran-empty-checkpoint.md)
 - [Fortran: a checkpoint of a polymorphic variable lost components](bug-fortran-polymorphic-items.md)
@@ -116,6 +119,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Fortran judged a block of several boxes by its first](bug-fortran-several-boxes.md)
 - [In a sandbox, a freed input of Fortran's `coscatter_begin` crashed its rank](bug-freed-input-in-a-sandbox.md)
 - [Three ways past the comparison of identities](bug-gaps-in-the-identity.md)
+- [A gather of complex values on one rank and of located ones on another committed](bug-gather-of-unlike-pairs.md)
 - [A halo dropped what the ghosts of an empty box held](bug-ghosts-of-an-empty-box.md)
 - [The join of a job that had grown exceeded the memory bound](bug-grown-job-memory.md)
 - [A job that had grown loaded a whole block for each small read](bug-grown-job-reloads-blocks.md)
@@ -124,16 +128,18 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A halo took operations that its items lack, and fields that overlap](bug-halo-operation-against-type.md)
 - [A host that died during a drain stopped the job](bug-host-lost-during-drain.md)
 - [`last_checkpoint` was *unavailable* though the rank had the index](bug-index-from-one-block.md)
-- [The inner launches of several tasks resumed each other's store](bug-inner-launches-share-a-store.md)
+- [Open in part: the inner launches of several tasks resumed each other's store](bug-inner-launches-share-a-store.md)
 - [A reset of rank 0's input passed for its end](bug-input-error-passes-for-end.md)
 - [A restarted rank 0 got no input if that came through a socket](bug-input-through-a-socket.md)
 - [Ctrl-C at the end of `with halo.begin(...)` lost the round on that rank](bug-interrupt-at-end-of-halo-block.md)
 - [Ctrl-C in the last 50 ms of a wait threw the call's result away](bug-interrupt-in-last-slice.md)
+- [Ctrl-C at the end of `with world.begin(stored=False)` lost the result](bug-interrupted-block-loses-unstored-result.md)
 - [A call raised a handler's exception, and had changed its arrays](bug-interrupted-call-changes-arrays.md)
 - [`status` overlooked a job under another of the user's groups](bug-job-under-other-group.md)
 - [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
 - [An upgrade that was killed on a full disk never resumed](bug-killed-upgrade-never-resumes.md)
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
+- [Open: a script's last try is refused its store after check runs](bug-last-try-after-a-check.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
 - [A launcher deleted a store that the job then demanded](bug-launcher-deletes-first-store.md)
@@ -152,6 +158,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A return or a drain beside a lost host took away the majority](bug-move-beside-a-lost-host.md)
 - [With machines in other places, a store's name was not compared](bug-names-and-swapped-machines.md)
 - [A rank kept stray copies on the disk that its neighbour needed](bug-neighbour-keeps-strays.md)
+- [A new spare could not note the ranks that it took](bug-new-spare-cannot-note-its-rank.md)
 - [A job gave up blocks on the word of an empty newcomer](bug-newcomers-word-loses-blocks.md)
 - [Ranks behind a slowed link hear late, but they do hear](bug-news-behind-a-deep-queue.md)
 - [A machine's next case passed for a restart on its default store](bug-next-case-on-a-default-store.md)
@@ -176,9 +183,11 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [One shortage of memory failed a pattern's complex rounds for good](bug-pattern-out-of-memory-for-good.md)
 - [Reads of two pinned rounds loaded a whole block for every chunk](bug-pinned-reads-thrash.md)
 - [Posts fill the seeds' links during a recovery](bug-posts-fill-the-seeds-links.md)
+- [Cases that differed in the variable `PREFIX` were summed](bug-prefix-tells-no-cases.md)
 - [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
 - [A rank under `perf record` did not meet the others](bug-profiled-rank-never-meets.md)
 - [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
+- [Open: a spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
@@ -203,13 +212,16 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job that had resumed with `--resize` ended its healthy ranks](bug-resized-job-ends-its-survivors.md)
 - [Each move in a resized job stood still for half the join timeout](bug-resized-job-moves-late.md)
 - [A restart on two replaced stores went on without its checkpoint](bug-restart-on-replaced-stores.md)
+- [A voter that restarted after a failed move forgot its leases](bug-restarted-voter-forgets-a-lease.md)
 - [`restore` hung after a host had died while it was restoring](bug-restore-behind-dead-readers.md)
 - [`restore` hung when one copy gave EIO and the other's holder was dead](bug-restore-hangs-on-read-error.md)
 - [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
 - [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
 - [A job that had used spares and an absorber did not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
+- [Python's `halo.resume(v)` merged the round of `u` into `v`](bug-resume-takes-another-fields-round.md)
 - [Open in part: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
+- [After a resume with replacements, another case was summed into the job](bug-resumed-replacement-drops-the-site.md)
 - [Reinstalled seed hosts began from nothing beside a job that was resuming](bug-resuming-job-loses-to-empty-seeds.md)
 - [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
 - [A host that returned during an election ousted running ranks](bug-return-in-an-election.md)
@@ -229,7 +241,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A spare that died in a drain left a rank with no launcher](bug-spare-dies-in-drain.md)
 - [The spare of a closed job joined the next one](bug-spare-of-last-job.md)
 - [A spare was refused by ranks that were started by hand](bug-spare-of-ranks-started-by-hand.md)
-- [A spare that was started for the next case joined the last](bug-spare-of-the-next-case.md)
+- [Open in part: a spare that was started for the next case joined the last](bug-spare-of-the-next-case.md)
 - [After a takeover, the printed commands did not resume the job](bug-spare-prints-useless-resume.md)
 - [The only spare took one of two small hosts, and the job stalled](bug-spare-takes-half-a-host.md)
 - [After takeovers, the next batch job started from step 0](bug-spares-stores-left-behind.md)
@@ -266,8 +278,3 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
 - [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)
 - [A strided section, a wait and `coscatter_touched` could write to a committed block](bug-writes-to-a-results-block.md)
-- [A job that always had `--resize` could split](bug-declaration-splits-a-resizing-job.md)
-- [An export from stale logs gave an older round as the last](bug-export-trusts-stale-logs.md)
-- [Open: a script's last try is refused its store after check runs](bug-last-try-after-a-check.md)
-- [Open: cases that differed in the variable `PREFIX` were summed](bug-prefix-tells-no-cases.md)
-- [Open: after a resume with replacements, another case was summed into the job](bug-resumed-replacement-drops-the-site.md)

@@ -166,9 +166,11 @@ def main():
             print("chaos: scenes ... skipped: they need /dev/fuse")
         for passed, text in (result for test in tests for result in test.result()):
             print(text, flush=True)
-            results.append(passed)
-    print(f"chaos: {results.count(True)} passed, {results.count(False)} failed")
-    if False in results:
+            results.append((passed, text))
+    failures = [text for passed, text in results if not passed]
+    # They come again, since a log's reader may see only its end.
+    print(*failures, f"chaos: {len(results) - len(failures)} passed, {len(failures)} failed", sep="\n")
+    if failures:
         sys.exit(1)
     shutil.rmtree(out)
 
