@@ -11,3 +11,4 @@
 **Cost.** One byte in each announcement.
 
 **Test.** `test_a_job_that_resumes_with_replacements_still_refuses_another_folder`, and `a_resumed_replacement_takes_another_site_only_from_a_store_with_a_history`.
+The first form of the former could never pass: it counted the lost machine's steps as the newcomer's, since both had one name.

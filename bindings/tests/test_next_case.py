@@ -45,6 +45,19 @@ def sums(said):
     return [(int(case), int(total)) for case, total in re.findall(r"case (\d+) has (\d+)\.", said)]
 
 
+class KnownIssueError(Exception):
+    """The very bug that a test is about. No other failure is expected of it."""
+
+
+def known_issue(page: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=f"journal/{page}.md", raises=KnownIssueError, strict=True)
+
+
+def show_known_issue(*, is_seen: bool) -> None:
+    if is_seen:
+        raise KnownIssueError
+
+
 def first_verdict(text, store, *before):
     """The first sum of two ranks, or their first warning that they wait for each other."""
     pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
@@ -196,13 +209,15 @@ def test_a_replacement_that_names_the_job_may_run_in_another_folder(tmp_path):
         job.finish()
 
 
-@pytest.mark.xfail(reason="it looks like the lost machine on a new disk", raises=AssertionError)
+@known_issue("bug-spare-of-the-next-case")
 def test_known_issue_a_next_case_that_differs_only_in_a_file_is_refused(tmp_path):
     with Machines(tmp_path) as job:
         job.start([1, 1, 1])
         job.kill("m2")
         (tmp_path / "input").write_text("other parameters")
         job.launch("next", "--spare", ranks=1)
+        job.wait(lambda: job.commands["next"].poll() or job.events("step", host="next"), "a verdict")
+        show_known_issue(is_seen=bool(job.events("step", host="next")))
         job.way_in("next")
 
 
@@ -339,9 +354,10 @@ def test_under_slurm_only_the_launches_of_tasks_are_parts(tmp_path):
     assert (sums(said), said.count("belongs to the world")) == ([(1, 2)] * 5, 6), said
 
 
-@pytest.mark.xfail(reason="the inner one overwrites all that shows the task", raises=AssertionError)
+@known_issue("bug-inner-launches-share-a-store")
 def test_known_issue_the_sruns_of_two_tasks_do_not_share_a_store(tmp_path):
     said = in_allocation(nested("srun -N2 -n2", "srun -N1 -n2", tmp_path / "store"))
+    show_known_issue(is_seen=sums(said) == [(1, 2), (10, 2)])
     assert sums(said) == [(1, 2)]
 
 
@@ -361,9 +377,7 @@ def test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another(tmp_pat
     [
         ("replacement", ""),
         ("absorbers", ""),
-        pytest.param(
-            "absorbers", "named", marks=pytest.mark.xfail(reason="the rank keeps the last job's command")
-        ),
+        pytest.param("absorbers", "named", marks=known_issue("bug-resumed-job-refuses-own-machine")),
     ],
 )
 def test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on_a_new_disk(
@@ -389,6 +403,7 @@ def test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on
         steps = len(job.events("step", host="m2"))
         job.boot(2)
         job.wait(lambda: job.commands["m2"].poll() or job.events("step", host="m2")[steps:], "a verdict")
+        show_known_issue(is_seen="--replace" in job.said("m2"))
         assert job.commands["m2"].poll() is None, job.said("m2")
 
 
@@ -408,10 +423,12 @@ def test_a_rank_whose_script_passes_over_its_very_first_case_is_not_summed_with_
     assert "have set other variables" in first_verdict(text, tmp_path)
 
 
-@pytest.mark.xfail(reason="journal/bug-ranks-that-never-meet.md", raises=AssertionError)
+@known_issue("bug-ranks-that-never-meet")
 def test_known_issue_ranks_meet_that_change_folder_with_a_wrapper_on_only_some(tmp_path):
     text = f'cd {tmp_path}; [ $COSCATTER_RANK = 0 ] || VALUE=1 exec "$0" -c "$CASE"; case_ 1'
-    assert sums(first_verdict(text, tmp_path)) == [(1, 2)]
+    verdict = first_verdict(text, tmp_path)
+    show_known_issue(is_seen="theirs has another name" in verdict)
+    assert sums(verdict) == [(1, 2)]
 
 
 @pytest.mark.parametrize(
@@ -470,36 +487,36 @@ def test_a_users_own_error_file_does_not_make_two_launches_one(tmp_path):
     assert sums(run(*rank, *command) + run(*rank, *command)) == [(1, 1)] * 2
 
 
-@pytest.mark.xfail(reason="an exec hides what a script has set", raises=AssertionError)
+@known_issue("bug-first-join-of-unnamed-cases")
 def test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path):
     text = '[ $COSCATTER_RANK = 1 ] || case_ 1; VALUE=10 exec "$0" -c "$CASE"'
-    assert "have set other variables" in first_verdict(text, tmp_path, "env", "VALUE=1")
+    verdict = first_verdict(text, tmp_path, "env", "VALUE=1")
+    show_known_issue(is_seen=sums(verdict) == [(1, 11)])
+    assert "have set other variables" in verdict
 
 
-def show_known_issue(said, *, right, known):
-    """Only the `known` sums give the `AssertionError` that such a test expects."""
-    if sums(said) not in (right, known):
-        pytest.fail(said)
-    assert sums(said) == right
-
-
-@pytest.mark.xfail(reason="journal/bug-detached-case-resumes-the-last.md", raises=AssertionError)
+@known_issue("bug-detached-case-resumes-the-last")
 def test_known_issue_a_detached_case_shares_no_store_under_a_launcher_without_an_id(tmp_path):
     wait = f"wait_for() {{ until [ -e {tmp_path}/$1 ]; do sleep 0.05; done; }}"
     detached = f"( (wait_for go; case_ 10; touch {tmp_path}/done) & ); touch {tmp_path}/go; wait_for done"
     command = script(f"{wait}; case_ 1; {detached}", tmp_path / "store")
     said = run("env", "PMI_RANK=0", "PMI_SIZE=1", *command)
-    show_known_issue(said, right=[(1, 1)], known=[(1, 1), (10, 1)])
+    show_known_issue(is_seen=sums(said) == [(1, 1), (10, 1)])
+    assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
-@pytest.mark.xfail(reason="journal/bug-check-run-stops-retries.md", raises=AssertionError)
+@known_issue("bug-check-run-stops-retries")
 def test_known_issue_a_case_is_tried_again_after_a_check_with_its_very_variables(tmp_path):
-    reads = "CASE=\"if input() == 'check': raise SystemExit$CASE\""
+    reads = "CASE=\"import coscatter\nif input() == 'check': raise SystemExit$CASE\""
     tries = "for try in 0 1; do echo check | case_ 1; echo join | COSCATTER_RESTARTS=$try case_ 1; done"
-    show_known_issue(launch(1, *script(f"{reads}; {tries}", tmp_path)), right=[(1, 1)] * 2, known=[(1, 1)])
+    said = launch(1, *script(f"{reads}; {tries}", tmp_path))
+    show_known_issue(is_seen=sums(said) == [(1, 1)] and EARLIER_JOIN in said)
+    assert sums(said) == [(1, 1)] * 2
 
 
-@pytest.mark.xfail(reason="journal/bug-first-join-of-unnamed-cases.md", raises=AssertionError)
+@known_issue("bug-first-join-of-unnamed-cases")
 def test_known_issue_cases_of_one_name_stay_apart_if_the_first_dies_before_its_join(tmp_path):
     text = "export COSCATTER_WORLD=one; DIES=${COSCATTER_RANK#0} case_ 1; case_ 10"
-    show_known_issue(first_verdict(text, tmp_path), right=[], known=[(1, 11)])
+    verdict = first_verdict(text, tmp_path)
+    show_known_issue(is_seen=sums(verdict) == [(1, 11)])
+    assert "another world" in verdict

@@ -1,11 +1,8 @@
 """Cases that come beside a job which has resumed, or which tries again."""
 
-import re
-
-import pytest
 from machines import Machines
-from test_next_case import first_verdict, script, sums
-from tools import launch, run
+from test_next_case import EARLIER_JOIN, first_verdict, known_issue, script, show_known_issue, sums
+from tools import run
 
 
 def test_a_job_that_resumes_with_replacements_still_refuses_another_folder(tmp_path):
@@ -16,26 +13,24 @@ def test_a_job_that_resumes_with_replacements_still_refuses_another_folder(tmp_p
         job.kill("m0", "m1", "m2")
         for rank in range(3):
             job.launch(f"m{rank}", f"--first-rank={rank}", stale, ranks=1)
+            job.wait(job.has_seed, "the first machine has the seed")
         job.goes_on()
         job.kill("m2")
         run("rm", "-r", tmp_path / "m2")
         job.enter = ["env", "--chdir=/", f"COSCATTER_KEY_FILE={tmp_path}/key"]
-        job.launch("m2", "--first-rank=2", ranks=1)
-        job.way_in("m2")
-        assert "another working folder" in job.said("m2")
+        job.store = f"{tmp_path}/m2"
+        job.launch("next", "--first-rank=2", ranks=1)
+        job.wait(lambda: job.commands["next"].poll() or job.events("step", host="next"), "a verdict")
+        assert not job.events("step", host="next") and "another working folder" in job.said("next")
 
 
 def test_the_variable_prefix_tells_cases_apart(tmp_path):
     assert "have set other variables" in first_verdict("export PREFIX=$COSCATTER_RANK; case_ 1", tmp_path)
 
 
-@pytest.mark.xfail(reason="journal/bug-last-try-after-a-check.md", raises=AssertionError)
+@known_issue("bug-last-try-after-a-check")
 def test_known_issue_a_last_try_by_exec_resumes_after_checks(tmp_path):
     text = 'DIES=1 case_ 1; case_ 1; DIES=1 case_ 1; COSCATTER_RESTARTS=1 VALUE=1 exec "$0" -c "$CASE"'
-    command = [word.replace("\nimport os,", "\nimport atexit, os,") for word in script(text, tmp_path)]
-    command[1] = command[1].replace("\nvalue =", "\natexit.register(os._exit, 0)\nvalue =")
-    command[1] += "\n    os._exit(0)"
-    said = launch(1, *command)
-    if len(sums(said)) < 2 and not re.search("an earlier join", said):
-        pytest.fail(said)
-    assert sums(said) == [(1, 1), (1, 1)]
+    said = run("sh", "-c", 'coscatter run -n 1 -- "$@"; true', "-", *script(text, tmp_path))
+    show_known_issue(is_seen=sums(said) == [(1, 1)] and EARLIER_JOIN in said)
+    assert sums(said) == [(1, 1)] * 2
