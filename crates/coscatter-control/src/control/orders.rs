@@ -76,7 +76,11 @@ impl Control {
             Step::Install => Order::Start,
         };
         let last = attempt.after_look.as_deref().unwrap_or(&order);
-        self.vacancies.heirs.put_off(now, (&all, &roster), last, step == Step::Look).or(Some(order))
+        let heirs = &mut self.vacancies.heirs;
+        heirs
+            .ask_for_commits(now, (&all, &roster), last)
+            .or_else(|| heirs.put_off(now, (&all, &roster), last, step == Step::Look))
+            .or(Some(order))
     }
 }
 

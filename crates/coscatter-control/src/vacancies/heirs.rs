@@ -35,20 +35,30 @@ pub(crate) struct Heirs {
 
 impl Heirs {
     /// The order to wait, if these ranks would begin a new history before they could have heard of an earlier one.
-    ///
-    /// If any has heard of commits, they never begin one. They ask for all heirs, and stop if none comes.
     pub fn listen(&mut self, now: Time, all: &RecoveryState, roster: &Roster) -> Option<Order> {
         let own = &roster.member_infos()[0];
-        let first_until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
-        if own.job_config.durability != Durability::Stored
-            || all.last_epoch().is_some()
-            || self.limit.is_zero()
-        {
+        let may_have_heirs =
+            own.job_config.durability == Durability::Stored && !own.address.ip().is_loopback();
+        let until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
+        (may_have_heirs && now < until && all.last_epoch().is_none())
+            .then(|| Order::Defer(Vec::new(), until - now))
+    }
+
+    /// What replaces `order`, if by that the ranks have found no history, though one of them has heard of commits.
+    ///
+    /// They ask for all heirs, and stop if none comes. They have searched their machines first, which may only have changed places.
+    pub fn ask_for_commits(
+        &mut self,
+        now: Time,
+        (all, roster): (&RecoveryState, &Roster),
+        order: &Order,
+    ) -> Option<Order> {
+        let own = &roster.member_infos()[0];
+        let may_have_heirs = own.job_config.durability == Durability::Stored && !self.limit.is_zero();
+        let has_no_history =
+            matches!(order, Order::Promise(_, None, ..) | Order::Abort(Stop::NothingToResume));
+        if !(may_have_heirs && has_no_history && all.has_met_commits()) {
             return None;
-        }
-        if !all.has_met_commits() {
-            return (!own.address.ip().is_loopback() && now < first_until)
-                .then(|| Order::Defer(Vec::new(), first_until - now));
         }
         if now >= self.limit {
             return Some(Order::Abort(Stop::CannotJoin { rank: own.rank, cause: COMMITS_ELSEWHERE.into() }));
