@@ -12,4 +12,7 @@
 
 **Cost.** Where locks do not reach across machines, a search for stores also reports those that ranks have.
 
-**Not tried.** A search keeps one store for each id, so with three folders of one id it may keep the wrong one.
+**The first fix was incomplete.** A search kept one store for each id. We guessed that this mattered only with three folders, but a recheck showed it with two, if no rank is on either, in 5 of 8 jobs.
+It now keeps one for each name under which a store votes. `a_resize_finds_an_original_beside_its_vacated_copy_if_no_rank_is_on_either` failed before.
+
+[A copy that was never used](bug-unused-copy-hides-its-original.md) still hides its original.

@@ -63,6 +63,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Cases that shared a job's name, or a process, were summed](bug-cases-of-one-name.md)
 - [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
 - [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
+- [Machines that had changed places waited for heirs, and a launcher hung](bug-changed-places-taken-for-empty.md)
 - [Open in part: a run without a join made the next try another case](bug-check-run-stops-retries.md)
 - [The simulator called a recovery late while a checkpoint crossed narrow connections](bug-checkpoint-called-late.md)
 - [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
@@ -271,6 +272,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Two reads of one unreadable file made a holder's other blocks *unavailable*](bug-unreadable-file-blocks-holder.md)
 - [A read error on an owner's file stalled its partner, though the block was in memory](bug-unreadable-file-stalls-partner.md)
 - [An unreadable last copy held up all rounds without an error](bug-unreadable-last-copy-hangs.md)
+- [Open: a copy that was never used hides its original from a resize](bug-unused-copy-hides-its-original.md)
 - [An upgraded job split after a handover that 0.2.0 had logged](bug-upgrade-ignores-a-handover.md)
 - [A vacated copy hid its original from a resize](bug-vacated-copy-hides-its-original.md)
 - [valgrind reported an uninitialised argument of `epoll_pwait`](bug-valgrind-and-epoll.md)

@@ -25,6 +25,13 @@ pub(crate) struct Candidate {
     pub epoch: Option<EpochSummary>,
 }
 
+impl Candidate {
+    /// Orders the folders that have one id.
+    fn standing(&self) -> (Reverse<Fence>, u64) {
+        (Reverse(self.fence), self.promised)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EpochSummary {
     number: u64,
@@ -63,7 +70,8 @@ enum Rounds {
 pub(crate) struct Inventory {
     /// The most that any rank has seen.
     pub neighbours: Neighbours,
-    candidates: BTreeMap<u64, Candidate>,
+    /// By id, and then by the name under which it votes.
+    candidates: BTreeMap<(u64, u64), Candidate>,
     /// By round: the owners whose blocks have been verified somewhere.
     blocks: BTreeMap<(Rounds, EpochId), BTreeSet<Rank>>,
 }
@@ -71,24 +79,22 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// On a shared disk all hosts find a store, and one is drawn. An original goes before its copies.
     pub fn add_candidate(&mut self, candidate: Candidate) {
-        let merit = |it: &Candidate| {
-            (Reverse(it.fence), it.promised, it.is_finders_share, mix(it.store ^ u64::from(it.finder.0)))
-        };
-        let known = self.candidates.entry(candidate.store).or_insert(candidate);
+        let merit =
+            |it: &Candidate| (it.standing(), it.is_finders_share, mix(it.store ^ u64::from(it.finder.0)));
+        let key = (candidate.store, candidate.alias.name(candidate.store));
+        let known = self.candidates.entry(key).or_insert(candidate);
         *known = std::cmp::max_by_key(*known, candidate, merit);
     }
 
-    /// Forgets the stores that are those of these `members`, which say this of their `own`.
+    /// Forgets the stores that are those of these `members`, which say this of their `own`, and those that another folder of
+    /// the same id has left behind.
     pub fn drop_taken(&mut self, own: &RecoveryState, members: &[MemberInfo]) {
-        for MemberInfo { rank, store, .. } in members {
-            if self
-                .candidates
-                .get(store)
-                .is_some_and(|it| !own.is_behind_copy(*rank, (it.alias, it.promised)))
-            {
-                self.candidates.remove(store);
-            }
-        }
+        let ranks = BTreeMap::from_iter(members.iter().map(|it| (it.store, it.rank)));
+        let found = self.candidates.clone();
+        self.candidates.retain(|&(id, _), it| {
+            found.range((id, 0)..=(id, u64::MAX)).all(|(_, twin)| twin.standing() <= it.standing())
+                && ranks.get(&id).is_none_or(|&rank| own.is_behind_copy(rank, (it.alias, it.promised)))
+        });
     }
 
     pub fn add_block(&mut self, id: BlockId) {

@@ -47,6 +47,11 @@ impl Machines {
         all
     }
 
+    fn copy(&self, from: &str, to: &str) {
+        let mut command = std::process::Command::new("cp");
+        assert!(command.args(["-a", from, to]).current_dir(self.0.path()).status().unwrap().success());
+    }
+
     fn lose(&self, machine: &str) {
         fs::remove_dir_all(self.0.path().join(machine)).unwrap();
     }
@@ -101,9 +106,7 @@ fn a_launcher_keeps_the_stores_of_a_grown_job_that_vote_and_hold_no_block_yet() 
 #[test]
 fn a_resize_finds_a_moved_store_though_a_rank_is_on_its_original() {
     let machines = machines_after("ab");
-    let copied =
-        std::process::Command::new("cp").args(["-a", "b", "c"]).current_dir(machines.0.path()).status();
-    assert!(copied.unwrap().success());
+    machines.copy("b", "c");
     machines.run("ac", false, |world| step(world, 1));
     machines.run("abc", true, |world| step(world, 2));
 }
@@ -112,13 +115,39 @@ fn a_resize_finds_a_moved_store_though_a_rank_is_on_its_original() {
 fn a_resize_finds_an_original_that_was_used_again_though_a_rank_is_on_its_vacated_copy() {
     for (lost, rest) in [("c", "adb"), ("a", "cdb"), ("a", "bdc")] {
         let machines = machines_after("abc");
-        let copied =
-            std::process::Command::new("cp").args(["-a", "b", "d"]).current_dir(machines.0.path()).status();
-        assert!(copied.unwrap().success());
+        machines.copy("b", "d");
         machines.run("adc", false, |world| step(world, 1));
         machines.run("abcd", true, |world| step(world, 2));
         machines.lose(lost);
         machines.run(rest, true, |world| step(world, 3));
+    }
+}
+
+/// Which of the two folders a search meets first goes by the store's id, which is drawn. So there are many jobs.
+#[test]
+fn a_resize_finds_an_original_beside_its_vacated_copy_if_no_rank_is_on_either() {
+    for _ in 0..8 {
+        let machines = machines_after("abc");
+        machines.copy("b", "d");
+        machines.run("adc", false, |world| step(world, 1));
+        machines.run("abcd", true, |world| step(world, 2));
+        machines.lose("a");
+        machines.run("bcd", true, |world| step(world, 3));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the original was overlooked")]
+fn known_issue_a_resize_finds_an_original_though_a_rank_is_on_its_unused_copy() {
+    let machines = machines_after("abc");
+    machines.copy("b", "d");
+    machines.run("abc", false, |world| step(world, 1));
+    machines.lose("a");
+    let errors =
+        each(machines.configs("cdb", true), |config| World::join(config).and_then(|it| it.close()).err());
+    for error in errors.into_iter().flatten() {
+        let is_known = matches!(error, Error::Stopped(Stop::NoMajority { found: 1, voters: 3 }));
+        assert!(!is_known, "the original was overlooked");
     }
 }
 
