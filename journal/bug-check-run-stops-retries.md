@@ -14,4 +14,12 @@ A check that has the try's very variables and arguments still looks like a case 
 
 **Cost.** Four empty files in `/dev/shm` for each run, in place of two.
 
-**Still open,** with no fix tried: `test_known_issue_a_case_is_tried_again_after_a_check_with_its_very_variables`.
+## What stays
+
+**No fix is possible** for a check with the try's very arguments and variables. Take the runs *check, try 0, check, try 1*. The third may as well be try 0 of the next case, whose input differs and which ended before its join.
+Both scripts leave the same notes and the same store, and the second must be refused. The exit status does not tell either: a case may end early with 0.
+
+**Tried in code.** Any higher `COSCATTER_RESTARTS` was let in. That mended this, and the next case then printed the last one's sum in two tests. It was undone.
+
+**Tests.** `test_known_issue_a_case_is_tried_again_after_a_check_with_its_very_variables`, and `test_a_run_that_looks_like_a_check_may_be_the_first_try_of_the_next_case` for its twin.
+The first form of the former showed nothing, since its check ended before it loaded the library.

@@ -10,5 +10,14 @@
 
 **Test.** `test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another`.
 
-**What it can't see.** A detached case under a launcher without an id, or under MPICH with its descriptors closed.
-No fix for that has been tried. `test_known_issue_a_detached_case_shares_no_store_under_a_launcher_without_an_id` shows it.
+**Second fix,** for launchers without an id, and MPICH with its socket closed. A detached process stays in its script's session and group. If the leader of one is no ancestor, and has the same rank and job from the launcher, that is the script.
+The session alone would not do: ranks that a user starts from one shell share it, and must resume.
+
+**Tests.** `test_a_detached_case_shares_no_store_under_a_launcher_without_an_id`, `test_a_detached_case_shares_no_store_under_mpich_with_its_socket_closed`, `test_ranks_that_one_shell_starts_in_the_background_resume_again_and_again`.
+
+## What stays
+
+Under such a launcher, a detached case that has also called `setsid`, or whose script has ended or leads neither a session nor a group.
+It has a rank's variables, and no living process with those is its ancestor or leader. So has a rank that a service manager or a user's shell starts anew, and that must resume.
+
+**Test.** `test_known_issue_a_case_in_its_own_session_shares_no_store_under_a_launcher_without_an_id`.

@@ -22,5 +22,7 @@ To demand a name of every world would break every program, and a name that is he
 
 **Test.** `known_issue_a_rank_that_passes_over_the_very_first_of_its_unnamed_cases_takes_the_next_to_the_others`.
 
-**Also open, with no fix tried:** a variable that only the script's last command has (`test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart`),
-and cases of one name, of which the first dies (`test_known_issue_cases_of_one_name_stay_apart_if_the_first_dies_before_its_join`).
+**Still open: cases of one name, of which the first dies.** No fix is possible. `app || app` on one rank, beside one `app` on the others, is a repeat of the named case and must join. A name waives the variables, so that ranks can have their own.
+`test_known_issue_cases_of_one_name_stay_apart_if_the_first_dies_before_its_join` shows it.
+
+**Fixed under `coscatter run`: [a variable that only the script's last command has](bug-variable-of-the-last-command.md).**

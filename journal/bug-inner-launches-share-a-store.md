@@ -19,3 +19,6 @@ That covers a launcher inside one of its own kind, and the default store of an o
 
 An `srun` overwrites the variables of an outer one, and is no ancestor of its ranks. Open MPI passes none to other machines. Such ranks of two tasks have the same ancestors and variables as those of one command that is run twice, which must resume.
 Under Slurm itself they differed only in the step's number and in `srun`'s address. `test_known_issue_the_sruns_of_two_tasks_do_not_share_a_store` shows it.
+
+**Tried in code.** All steps of one job of Slurm were taken for one start of a rank. That refused the second task. It also refused the second `srun` of a plain batch script, which must resume, and was undone.
+Under Slurm itself, the ranks of an `srun` that one of two tasks had started were also compared with those of one that a single task had. Only the step's number, its port, the node and the process id differed.

@@ -8,7 +8,7 @@
 
 **Fix.** Ranks begin a world without a name only if they agree in each variable that some rank's script has changed. Those that place a rank do not count (`launchers/ambient.rs`). Ranks that differ warn at once, say what to set, and wait out the join, since either may be ahead.
 
-[One digest of those changes failed](bug-scripts-changes-compared-whole.md). What a script sets before an `exec` can't be seen.
+[One digest of those changes failed](bug-scripts-changes-compared-whole.md). What a script sets before an `exec` [is seen only under `coscatter run`](bug-variable-of-the-last-command.md).
 
 A running world does not compare them: a script may set others for a restart, and that must go on.
 

@@ -25,3 +25,6 @@ A launcher with ranks of its own is compared in its arguments, store, folder and
 
 Take one machine whose input file has been rewritten for the next case, and one that has rebooted with its own part of the input. Both run the same command on an empty store, and the second must go on.
 `test_known_issue_a_next_case_that_differs_only_in_a_file_is_refused` shows it with a spare.
+
+**Tried in code.** Launchers with a named store were compared in their variables too. On real processes, that refused the next case with `CASE=2` on an emptied store.
+It equally refused the lost machine's command on a new machine with another `NODE_SERIAL`, which must take its place. Nothing says which of the two a variable is, so it was undone.

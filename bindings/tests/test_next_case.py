@@ -4,6 +4,7 @@ import re
 import shlex
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from machines import Machines
@@ -361,14 +362,18 @@ def test_known_issue_the_sruns_of_two_tasks_do_not_share_a_store(tmp_path):
     assert sums(said) == [(1, 2)]
 
 
+def detaching(folder: Path) -> str:
+    """Defines `detached N`, which runs a case once its parent has ended, and waits for it."""
+    wait = f"wait_for() {{ until [ -e {folder}/$1 ]; do sleep 0.05; done; rm {folder}/$1; }}"
+    detached = f"( (wait_for go; case_ $1; touch {folder}/done) & ); touch {folder}/go; wait_for done"
+    return f"{wait}; detached() {{ {detached}; }}"
+
+
 @pytest.mark.parametrize("launcher", ["mpirun.openmpi", "mpirun.mpich", "coscatter run"])
 @pytest.mark.parametrize("text", ["case_ 1; detached 10", "detached 1; case_ 10"])
 def test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another(tmp_path, launcher, text):
     need(launcher.split()[0])
-    wait = f"wait_for() {{ until [ -e {tmp_path}/$1 ]; do sleep 0.05; done; }}"
-    detached = f"( (wait_for go; case_ $1; touch {tmp_path}/done) & ); touch {tmp_path}/go; wait_for done"
-    text = f"{wait}; detached() {{ {detached}; }}; {text}"
-    said = run(*launcher.split(), "-n", 1, *script(text, tmp_path / "store"))
+    said = run(*launcher.split(), "-n", 1, *script(f"{detaching(tmp_path)}; {text}", tmp_path / "store"))
     assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
@@ -487,20 +492,66 @@ def test_a_users_own_error_file_does_not_make_two_launches_one(tmp_path):
     assert sums(run(*rank, *command) + run(*rank, *command)) == [(1, 1)] * 2
 
 
-@known_issue("bug-first-join-of-unnamed-cases")
-def test_known_issue_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path):
-    text = '[ $COSCATTER_RANK = 1 ] || case_ 1; VALUE=10 exec "$0" -c "$CASE"'
-    verdict = first_verdict(text, tmp_path, "env", "VALUE=1")
-    show_known_issue(is_seen=sums(verdict) == [(1, 11)])
-    assert "have set other variables" in verdict
+@known_issue("bug-variable-of-the-last-command")
+def test_known_issue_under_mpirun_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path):
+    need("mpirun.openmpi")
+    text = '[ $PMIX_RANK = 1 ] || { case_ 1; exit; }; VALUE=10 exec "$0" -c "$CASE"'
+    said = run("mpirun.openmpi", "-n", 2, "env", "VALUE=1", *script(text, tmp_path))
+    show_known_issue(is_seen=sums(said) == [(1, 11)])
+    assert "have set other variables" in said
+
+
+@pytest.mark.parametrize(
+    "first, last",
+    [
+        ("case_ 1", 'VALUE=10 exec "$0" -c "$CASE"'),
+        ("case_ 1", 'exec env -u FINE "$0" -c "$CASE"'),
+        ('timeout 100 "$0" -c "$CASE"', 'VALUE=10 exec timeout 100 "$0" -c "$CASE"'),
+    ],
+)
+def test_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path, monkeypatch, first, last):
+    monkeypatch.setenv("FINE", "1")
+    text = f"[ $COSCATTER_RANK = 1 ] || {first}; {last}"
+    assert "have set other variables" in first_verdict(text, tmp_path, "env", "VALUE=1")
+
+
+@pytest.mark.parametrize("wrapper", ["", "timeout 100"])
+def test_each_rank_may_have_its_own_variables_if_all_scripts_execute_their_command(tmp_path, wrapper):
+    text = f'VALUE=1$COSCATTER_RANK exec {wrapper} "$0" -c "$CASE"'
+    assert sums(launch(2, *script(text, tmp_path))) == [(10, 21)]
+
+
+def without_an_id(text: str, folder: Path, *launcher: str) -> str:
+    return run(*launcher, "env", "PMI_RANK=0", "PMI_SIZE=1", *script(text, folder / "store"))
+
+
+@pytest.mark.parametrize(
+    "launcher", [(), ("bash", "-c", 'set -m; "$@" & wait', "-")], ids=["session", "group"]
+)
+@pytest.mark.parametrize("text", ["case_ 1; detached 10", "detached 1; case_ 10", "detached 1; detached 10"])
+def test_a_detached_case_shares_no_store_under_a_launcher_without_an_id(tmp_path, launcher, text):
+    said = without_an_id(f"{detaching(tmp_path)}; {text}", tmp_path, *launcher)
+    assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
+    assert sums(without_an_id(f"{detaching(tmp_path)}; detached 1", tmp_path, *launcher)) == [(1, 1)]
+
+
+def test_a_detached_case_shares_no_store_under_mpich_with_its_socket_closed(tmp_path):
+    need("mpirun.mpich")
+    text = f"{detaching(tmp_path)}; case_ 1; unset PMI_FD; detached 10"
+    said = run("mpirun.mpich", "-n", 1, *script(text, tmp_path / "store"))
+    assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
+
+
+def test_ranks_that_one_shell_starts_in_the_background_resume_again_and_again(tmp_path):
+    start = "PMI_RANK=0 PMI_SIZE=1 detached 1"
+    text = f"{detaching(tmp_path)}; {start}; {start}"
+    assert sums(run(*script(text, tmp_path / "store"))) == [(1, 1)] * 2
 
 
 @known_issue("bug-detached-case-resumes-the-last")
-def test_known_issue_a_detached_case_shares_no_store_under_a_launcher_without_an_id(tmp_path):
-    wait = f"wait_for() {{ until [ -e {tmp_path}/$1 ]; do sleep 0.05; done; }}"
-    detached = f"( (wait_for go; case_ 10; touch {tmp_path}/done) & ); touch {tmp_path}/go; wait_for done"
-    command = script(f"{wait}; case_ 1; {detached}", tmp_path / "store")
-    said = run("env", "PMI_RANK=0", "PMI_SIZE=1", *command)
+def test_known_issue_a_case_in_its_own_session_shares_no_store_under_a_launcher_without_an_id(tmp_path):
+    case = 'case_() { VALUE=$1 setsid -w "$0" -c "$CASE"; }'
+    said = without_an_id(f"{detaching(tmp_path)}; case_ 1; {case}; detached 10", tmp_path)
     show_known_issue(is_seen=sums(said) == [(1, 1), (10, 1)])
     assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 

@@ -23,8 +23,8 @@ pub struct WorldId {
     pub stage: WorldStage,
     /// The user has said that the process belongs to the job with this history. It takes that one's site, if it is running.
     pub replaces: Option<EpochId>,
-    /// It was started on a store with a history, which shows whose it is.
-    pub has_history: bool,
+    /// The history of the store on which it was started, which shows whose it is.
+    pub stored_history: Option<EpochId>,
 }
 
 /// Whether a process takes its world to have begun.
@@ -49,20 +49,37 @@ pub enum WorldStage {
 /// Machines differ in many, so only those count that some rank's script has changed. Another's may have had no need to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CaseVariables {
-    kept: BTreeSet<[u8; 3]>,
-    added: BTreeSet<[u8; 3]>,
-    removed: BTreeSet<[u8; 3]>,
+    own: Digests,
+    by_script: Changes,
+    /// How many processes are between the launcher and this one, and all changes since, also those before an `exec`.
+    since_launch: Option<(usize, Changes)>,
+}
+
+type Digests = BTreeSet<[u8; 3]>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Changes {
+    added: Digests,
+    removed: Digests,
 }
 
 impl CaseVariables {
-    /// From those that the launcher has `given` the rank, and those that the process has.
-    pub fn new(given: &BTreeSet<[u8; 3]>, own: &BTreeSet<[u8; 3]>) -> CaseVariables {
-        CaseVariables { kept: own & given, added: own - given, removed: given - own }
+    /// From those that the process has, those that its script was `given`, and the launcher's, with its distance.
+    pub fn new(own: Digests, given: &Digests, launch: Option<(usize, Digests)>) -> CaseVariables {
+        let since = |first: &Digests| Changes { added: &own - first, removed: first - &own };
+        let (by_script, since_launch) = (since(given), launch.map(|(depth, first)| (depth, since(&first))));
+        CaseVariables { own, by_script, since_launch }
     }
 
+    /// A wrapper may give each rank its own variables before an `exec`. But a script that has become its command, while
+    /// another rank's has not, may have passed over that rank's case to its last.
     fn is_met_by(&self, other: &CaseVariables) -> bool {
-        let has = |variable| other.kept.contains(variable) || other.added.contains(variable);
-        self.added.iter().all(has) && !self.removed.iter().any(has)
+        let changes = match (&self.since_launch, &other.since_launch) {
+            (Some((depth, changes)), Some((its_depth, _))) if depth < its_depth => Some(changes),
+            _ => None,
+        };
+        let mut all = changes.into_iter().chain([&self.by_script]);
+        all.all(|it| it.added.is_subset(&other.own) && it.removed.is_disjoint(&other.own))
     }
 }
 
@@ -92,9 +109,6 @@ impl WorldId {
             _ if differ(self.launch, other.launch) => Some(OtherId::Launch),
             _ if self.name != other.name => Some(OtherId::Name),
             _ if self.replaces_in(other) || other.replaces_in(self) => None,
-            _ if self.replaces.is_some() && self.replaces == other.replaces => {
-                self.stage.compare(&other.stage)
-            }
             _ if self.resumes_with(other) || other.resumes_with(self) => self.stage.compare(&other.stage),
             _ if differ(self.allocation, other.allocation) || differ(self.folder, other.folder) => {
                 Some(OtherId::Site)
@@ -108,9 +122,9 @@ impl WorldId {
         self.replaces.is_some_and(|job| other.stage == WorldStage::Running(job))
     }
 
-    /// Whether this is a replacement that has joined before, and the stores will show if `other` is of its job.
+    /// Whether this is a replacement, and both have stores of the job that the user has named to it.
     fn resumes_with(&self, other: &WorldId) -> bool {
-        self.replaces.is_some() && self.has_history && other.has_history
+        self.replaces.is_some() && [self.stored_history, other.stored_history] == [self.replaces; 2]
     }
 
     /// Takes the parts that it lacks from the id of a process that it may join.
@@ -217,13 +231,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_resumed_replacement_takes_another_site_only_from_a_store_with_a_history() {
-        let id = |folder, has_history| WorldId { folder: Some(folder), has_history, ..WorldId::default() };
-        let mut resumed = WorldId { replaces: Some(EpochId(7)), ..id(1, true) };
-        assert_eq!(resumed.compare(&id(2, false)), Some(OtherId::Site));
-        assert_eq!(resumed.compare(&id(2, true)), None);
-        resumed.complete_from(&id(2, true));
-        assert_eq!([2, 3].map(|folder| resumed.compare(&id(folder, false))), [None, Some(OtherId::Site)]);
+    fn a_resumed_replacement_takes_another_site_only_from_a_store_of_the_job_that_it_names() {
+        let id = |folder, history: Option<u64>| WorldId {
+            folder: Some(folder),
+            stored_history: history.map(EpochId),
+            ..WorldId::default()
+        };
+        let replacing = |id| WorldId { replaces: Some(EpochId(7)), ..id };
+        let histories = [None, Some(7), Some(8)];
+        for (ours, its) in histories.into_iter().flat_map(|ours| histories.map(|its| (ours, its))) {
+            let expected = ([ours, its] != [Some(7); 2]).then_some(OtherId::Site);
+            for other in [id(2, its), replacing(id(2, its))] {
+                assert_eq!(replacing(id(1, ours)).compare(&other), expected);
+            }
+        }
+        let mut resumed = replacing(id(1, Some(7)));
+        resumed.complete_from(&id(2, Some(7)));
+        assert_eq!([2, 3].map(|folder| resumed.compare(&id(folder, None))), [None, Some(OtherId::Site)]);
     }
 
     #[test]

@@ -45,6 +45,11 @@ pub(super) fn boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
+/// The ids of the processes that began this one's session and its group. They may have ended.
+pub(super) fn leaders() -> impl Iterator<Item = String> {
+    [6, 5].into_iter().filter_map(|number| statistic("self", number))
+}
+
 /// Whether a process leads a session that has a terminal.
 pub(super) fn has_own_terminal(pid: &str) -> bool {
     statistic(pid, 6).is_some_and(|session| session == pid) && statistic(pid, 7).is_some_and(|it| it != "0")

@@ -2,12 +2,14 @@
 //!
 //! No launcher needs a known name for this: its variables are in that process's environment, and not in its parent's.
 
-use super::ancestry::{ancestors, boot, command_line, has_own_terminal, is_running_rank, program_name};
+use super::ancestry::{
+    ancestors, boot, command_line, has_own_terminal, is_running_rank, leaders, program_name,
+};
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
-use super::known::{AGENTS, LAUNCHERS, SUPERVISOR};
+use super::known::{AGENTS, LAUNCHERS, Launcher, SUPERVISOR};
 use super::nesting::Innermost;
-use super::script::Script;
+use super::script::{Script, has_our_place};
 
 /// What the innermost launcher has started.
 pub(crate) struct Launched {
@@ -17,6 +19,7 @@ pub(crate) struct Launched {
     /// The launcher's id for the job.
     pub id: String,
     is_alone: bool,
+    launcher: &'static Launcher,
 }
 
 impl Launched {
@@ -27,11 +30,12 @@ impl Launched {
         let Innermost { launcher, claim, .. } = Innermost::find(&variables, Nearest::find().as_ref())?;
         let script = Script::find(launcher.name);
         let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid);
-        Some(Launched { pid, rank: claim.rank.number().ok()?, is_alone: claim.is_alone(), id: claim.id })
+        let (rank, is_alone) = (claim.rank.number().ok()?, claim.is_alone());
+        Some(Launched { pid, rank, is_alone, id: claim.id, launcher })
     }
 }
 
-/// The process that `coscatter run` has started as a rank, or else the innermost other launcher: this one, or an ancestor.
+/// The process that `coscatter run` has started as a rank, or else the innermost other launcher: this one, or its script.
 ///
 /// A launcher's only task is none if it has a shell on a terminal, as under `srun --pty`. In that the user starts one job after another.
 pub(crate) fn launched_process() -> Option<String> {
@@ -40,10 +44,14 @@ pub(crate) fn launched_process() -> Option<String> {
     if let Some(pair) = by_ours {
         return Some(pair[0].clone());
     }
-    let Launched { pid, is_alone, .. } = Launched::innermost()?;
-    let mut scripts = line.iter().rev().skip_while(|it| **it != pid).filter(|it| **it != line[0]);
-    let is_interactive = is_alone && scripts.any(|it| has_own_terminal(it));
-    (!is_interactive).then_some(pid)
+    let Launched { pid, is_alone, launcher, .. } = Launched::innermost()?;
+    let is_interactive = |script: &String| is_alone && has_own_terminal(script);
+    if line.iter().rev().skip_while(|it| **it != pid).filter(|it| **it != line[0]).any(is_interactive) {
+        return None;
+    }
+    // A script that has left this process in the background is no ancestor, but usually leads its session or group.
+    let leader = leaders().find(|it| has_our_place(launcher, it));
+    Some(leader.filter(|it| !line.contains(it) && !is_interactive(it)).unwrap_or(pid))
 }
 
 /// What the innermost launcher calls this start of the rank, if no other start on this machine is likely to have that.

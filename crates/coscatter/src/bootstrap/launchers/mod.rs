@@ -26,7 +26,7 @@ pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
 pub(crate) use launched::{Launched, launched_process, start_id};
-pub(crate) use script::{Script, change, variables_of_case};
+pub(crate) use script::{Script, change, variables_of_case, variables_of_launch};
 
 use crate::error::{Error, Result};
 use nesting::Innermost;

@@ -1,8 +1,9 @@
 //! The process that a launcher has started as a rank, if that runs the program as a child: a shell, a driver or a wrapper.
 
+use super::ancestry::ancestors;
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
-use super::known::LAUNCHERS;
+use super::known::{LAUNCHERS, Launcher, SUPERVISOR};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
@@ -23,16 +24,13 @@ impl Script {
         {
             return Some(Script { pid: ancestors_below_launcher().last()?, environment: handed_down });
         }
-        let place = |variables: &Variables| (launcher.read)(variables).map(|claim| (claim.rank, claim.id));
-        let ours = place(&env::vars_os().collect())?;
-        let with_environment = |pid: String| Some(Script { environment: Variables::of_process(&pid)?, pid });
-        let ancestors = ancestors_below_launcher().map_while(with_environment);
-        ancestors.take_while(|it| place(&it.environment).as_ref() == Some(&ours)).last()
+        let pid = ancestors_below_launcher().take_while(|it| has_our_place(launcher, it)).last()?;
+        Some(Script { environment: Variables::of_process(&pid)?, pid })
     }
 
     /// The variables that it was given, and that may tell its cases apart.
     pub fn variables_of_case(&self) -> Vec<[String; 2]> {
-        self.environment.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
+        of_case(&self.environment)
     }
 
     /// The working folder and the store, as far as the script has changed them for this process.
@@ -45,10 +43,28 @@ impl Script {
     }
 }
 
+/// Whether `launcher` has given a process our rank and job.
+pub(super) fn has_our_place(launcher: &Launcher, pid: &str) -> bool {
+    let place = |variables: Variables| (launcher.read)(&variables).map(|claim| (claim.rank, claim.id));
+    Variables::of_process(pid).and_then(place).is_some_and(|its| Some(its) == place(env::vars_os().collect()))
+}
+
 /// Those that this process was started with. Programs and their libraries set others for each rank.
 pub(crate) fn variables_of_case() -> Vec<[String; 2]> {
-    let given = Variables::of_process("self").unwrap_or_default();
-    given.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
+    of_case(&Variables::of_process("self").unwrap_or_default())
+}
+
+/// Under `coscatter run`: how many processes are between it and this one, and the variables that it gives its ranks.
+/// Other launchers add unknown ones for each rank, or hide theirs.
+pub(crate) fn variables_of_launch() -> Option<(usize, Vec<[String; 2]>)> {
+    let (depth, pid, daemon) =
+        ancestors().enumerate().find_map(|(depth, pid)| Daemon::of(&pid).map(|it| (depth, pid, it)))?;
+    let variables = (daemon == Daemon::OfRanks(SUPERVISOR)).then(|| Variables::of_process(&pid))??;
+    Some((depth, of_case(&variables)))
+}
+
+fn of_case(variables: &Variables) -> Vec<[String; 2]> {
+    variables.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
 }
 
 /// Gives nothing if the paths are the same, and only the part below `first` if there is one: machines may differ in the rest.

@@ -11,7 +11,7 @@ pub use crate::os::notes::remove_stale_ids;
 
 use crate::bootstrap::config::{Config, is_broadcast_copy};
 use crate::bootstrap::launchers::{
-    Script, change, lasting_name, launched_process, start_id, variables_of_case,
+    Script, change, lasting_name, launched_process, start_id, variables_of_case, variables_of_launch,
 };
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
@@ -117,9 +117,10 @@ impl Joining {
 #[inline(never)] // As for `Joining::begin`.
 fn case_variables(key: &crate::Key, script: Option<&Script>) -> Box<CaseVariables> {
     let digest = |it: &[String; 2]| *keyed(key, it).to_le_bytes().first_chunk().expect("it has 8 bytes");
-    let given = script.map_or_else(variables_of_case, Script::variables_of_case);
-    let [given, own] = [given, variables_of_case()].map(|it| it.iter().map(digest).collect());
-    Box::new(CaseVariables::new(&given, &own))
+    let digests = |variables: Vec<[String; 2]>| variables.iter().map(digest).collect();
+    let given = digests(script.map_or_else(variables_of_case, Script::variables_of_case));
+    let launch = variables_of_launch().map(|(depth, variables)| (depth, digests(variables)));
+    Box::new(CaseVariables::new(digests(variables_of_case()), &given, launch))
 }
 
 fn applicant(config: &Config, name: u64) -> Applicant {

@@ -62,11 +62,25 @@ fn count() -> Option<Run> {
     let command = (super::usual(super::command(words)), env::current_dir().ok(), SETTINGS.map(env::var_os));
     let command = super::digest((command, rank, id));
     let restarts = env::var("COSCATTER_RESTARTS").ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0_u32);
-    // All users see the notes' names, and must not be able to try out guesses at a variable. These they cannot read.
-    let salt = ["auxv", "environ"].map(|file| std::fs::read(format!("/proc/{pid}/{file}")).ok());
-    let variables = super::digest((salt, variables_of_case()));
+    let variables = super::digest((salt(&pid)?, variables_of_case()));
     let [all, alike] = [None, Some(variables)].map(|it| add_run(&notes, &pid, (command, it), restarts));
     Some(Run { earlier: Earlier { all: all?, alike: (variables, alike?) }, rank, restarts })
+}
+
+/// All users see the notes' names, and must not be able to try out guesses at a variable.
+fn salt(pid: &str) -> Option<u64> {
+    let note = Notes::of(pid, &format!("salt-{}", started_at(pid)?)).note(0);
+    // Others cannot read these. An `exec` replaces both, so the script's first run keeps their digest.
+    let own = super::digest(["auxv", "environ"].map(|it| std::fs::read(format!("/proc/{pid}/{it}")).ok()));
+    if may_be_followed(pid) {
+        note.keep_secret(own);
+    }
+    Some(note.secret().unwrap_or(own))
+}
+
+/// No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
+fn may_be_followed(launched: &str) -> bool {
+    launched != std::process::id().to_string()
 }
 
 /// Notes a run of `command` by the script `pid`, and counts the earlier ones.
@@ -77,8 +91,7 @@ fn add_run(notes: &Notes, pid: &str, command: (u64, Option<u64>), restarts: u32)
     let own = Some(std::process::id());
     let runs = |at| (0..u8::MAX).find(|&nth| !note(at, nth, None).exists() || note(at, nth, own).exists());
     let nth = runs(restarts)?;
-    // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
-    if pid != std::process::id().to_string() {
+    if may_be_followed(pid) {
         [None, own].into_iter().try_for_each(|by| note(restarts, nth, by).create()).ok()?;
     }
     // A later try is of the last case that has had an earlier one.

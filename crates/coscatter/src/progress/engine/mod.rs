@@ -117,7 +117,8 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
     // A replacement that has joined before goes on with the command that it inherited then.
     let is_replacement = config.start.as_ref().is_some_and(|it| it.marks.job.is_some());
-    let world = coscatter_base::WorldId { has_history, ..joining.id.clone() };
+    let stored_history = found.saved.as_deref().and_then(coscatter_control::history_of);
+    let world = coscatter_base::WorldId { stored_history, ..joining.id.clone() };
     let command = command.filter(|_| !(has_history && is_replacement));
     let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
