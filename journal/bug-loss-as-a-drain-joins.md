@@ -17,8 +17,3 @@ Either of them could otherwise go on with the lost host. So the successor must g
 Two starts that both count the store need the old quorum too, so they meet. The model has not checked this. It takes a new message, a new saved field and another rule for quorums, where a mistake would split a job. The bug only stops one.
 
 **Test.** `known_issue_a_takeover_stops_if_its_host_was_lost_just_as_the_ranks_of_a_drain_joined`.
-
-## In a return
-
-A record of clients' requests under random faults found the same stop when one of four hosts restarted on an empty disk 0.3 to 0.5 s into another's return. Both hosts' new ranks met in one recovery, with three of five voters on other stores.
-The return does not give way there. No fix was tried, and this case has no test of its own.

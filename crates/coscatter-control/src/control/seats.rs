@@ -151,10 +151,13 @@ impl Control {
         let known =
             self.coordinator.as_ref().and_then(|it| it.roster.member_infos().get(member.rank.index()));
         // It may have taken a new name.
-        if known.is_none_or(|it| (it.address, it.store) != (member.address, member.store)) {
+        let Some(known) = known.filter(|it| (it.address, it.store) == (member.address, member.store)) else {
             return;
-        }
+        };
         let (me, is_leased) = (self.settings.rank, self.vacancies.leased(now).any(|it| it == member.rank));
+        if !is_leased && stranger.is_none() {
+            self.vacancies.note_asker(now, &self.settings, known);
+        }
         if me == Rank(0) {
             self.seats.contested.insert(member.rank, (stranger, now));
         }

@@ -195,7 +195,10 @@ impl Vacancies {
             return (Cause::Drain, vec![ranks]);
         }
         let mut hosts = lost_hosts(mail, coordinator, settings.timeout);
-        hosts.retain(|ranks| !ranks.iter().any(|&it| self.has_launcher(mail.now, it)));
+        let is_spoken_for = |&rank: &Rank| {
+            self.has_launcher(mail.now, rank) || self.awaits_asker(mail, &coordinator.roster, rank)
+        };
+        hosts.retain(|ranks| !ranks.iter().any(is_spoken_for));
         hosts.iter_mut().for_each(|ranks| ranks.retain(|it| !moving.contains(it)));
         hosts.retain(|ranks| !ranks.is_empty());
         (Cause::Loss, hosts)

@@ -28,6 +28,7 @@ mod reserves;
 mod restarted;
 mod seeds;
 mod takers;
+mod unleased;
 
 pub use deputies::Copying;
 pub use leaseholder::{Duty, Leaseholder};
@@ -73,6 +74,7 @@ pub(crate) struct Vacancies {
     holder: Holder,
     leases: Leases,
     drains: Drains,
+    askers: Box<unleased::Askers>,
     reserves: Box<Reserves>,
     /// The rest is the leader's. These go by the moves' ids.
     polls: BTreeMap<u64, Poll>,
@@ -176,8 +178,12 @@ impl Vacancies {
                     free.contains(rank)
                         && roster.member_infos().get(rank.index()).is_some_and(|it| it.host.name != *host)
                 };
-                reply.abandoned = wanted.iter().filter(was_elsewhere).map(|it| it.0).collect();
-                Verdict::Free(free)
+                if self.must_await_move(mail.now, roster, &free) {
+                    Verdict::Polling
+                } else {
+                    reply.abandoned = wanted.iter().filter(was_elsewhere).map(|it| it.0).collect();
+                    Verdict::Free(free)
+                }
             }
             _ if is_blocked => Verdict::Polling,
             _ if can_grant => self.lead(mail, (settings, coordinator), offer),
@@ -286,7 +292,8 @@ impl Vacancies {
         let has_ended = !has_successor(mail, roster, rank) || self.leases.has_released(rank);
         let is_gone = is_given_up(mail, rank)
             || (has_ended && mail.channels.fails_to_answer(mail.now, rank, PING_WAIT));
-        let has_failed = is_gone && !self.leases.ranks(mail.now).contains(&rank);
+        let has_failed =
+            is_gone && !self.leases.ranks(mail.now).contains(&rank) && !self.awaits_asker(mail, roster, rank);
         let succession = if has_failed { Succession::Failed } else { Succession::Pending };
         coordinator.epoch_config.epoch.has_voter(mail.me).then_some(succession)
     }

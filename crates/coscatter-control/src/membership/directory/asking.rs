@@ -11,7 +11,7 @@ pub(crate) const ASK_GAP: Duration = Duration::from_millis(200);
 /// A question is dropped once there has been no news of the other process for so long.
 pub(crate) const ASK_LIFE: Duration = Duration::from_secs(2);
 /// By then the members have missed the one that they released, and have made themselves known at the seeds.
-const BOND: Duration = Duration::from_secs(3);
+pub(crate) const BOND: Duration = Duration::from_secs(3);
 
 /// What processes post about a member's seat.
 #[derive(Debug, Serialize, Deserialize)]

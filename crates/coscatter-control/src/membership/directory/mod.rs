@@ -13,7 +13,7 @@ use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use crate::history::state::{CommitId, Epoch, Timeline};
 use asking::Asking;
-pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, SeatPost};
+pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, BOND, SeatPost};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;

@@ -1,6 +1,7 @@
 //! Moves that overlap each other or the loss of a host, among four hosts of two ranks. Hosts 0 and 2 have three of five voters.
 
 mod losses;
+mod unleased;
 
 use super::*;
 use crate::nemesis::launcher::{Launcher, Voters};
