@@ -188,7 +188,10 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
 - [A rank under `perf record` did not meet the others](bug-profiled-rank-never-meets.md)
 - [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
-- [Open: a spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
+- [A spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
+- [A host that lost its disk during another's return stopped both](bug-restart-beside-a-return.md)
+- [A returning launcher never ended after its return had failed](bug-turned-back-launcher-stays.md)
+- [Launchers with commits still let a job begin from nothing](bug-launcher-silent-about-commits.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)

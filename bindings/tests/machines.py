@@ -18,13 +18,13 @@ PORTS = itertools.count(8200)
 
 
 def family(pid):
-    children = []
+    children, tasks = [], []
     with contextlib.suppress(OSError):
-        children = [
-            int(it)
-            for task in Path(f"/proc/{pid}/task").iterdir()
-            for it in (task / "children").read_text().split()
-        ]
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+    for task in tasks:
+        # A launcher's threads come and go, and one that has ended must not hide the others' children.
+        with contextlib.suppress(OSError):
+            children += map(int, (task / "children").read_text().split())
     return [pid, *itertools.chain(*map(family, children))]
 
 

@@ -209,17 +209,20 @@ def test_a_drain_fails_and_the_job_goes_on_while_no_host_has_room_for_third_copi
     job.finish()
 
 
-def test_a_return_ends_and_the_job_goes_on_while_no_host_has_room_for_third_copies(job):
+@pytest.mark.parametrize("late", ["none", "3"])
+def test_a_return_ends_and_the_job_goes_on_while_no_host_has_room_for_third_copies(job, late):
     job.environment["ITEMS"] = "2000000"
     job.start([2] * 3)
     job.spare("s0")
     job.kill("m1")
     job.goes_on(lambda hosts: "s0" in hosts)
     limit_files(job, ["m0", "m2"], 8 << 20)
+    hold = job.touch(f"hold-m1-{late}")
     job.boot(1)
     job.hear("m1", "third copies")
     assert job.code("m1") == 1 and "s0" in job.goes_on()
     limit_files(job, ["m0", "m2"], resource.RLIM_INFINITY)
+    hold.unlink()
     job.boot(1)
     job.goes_on(lambda hosts: "s0" not in hosts)
     job.finish()

@@ -216,10 +216,11 @@ def test_a_returning_host_waits_for_an_absorber_that_is_paused_with_the_last_cop
     job.boot(4)
     job.hear("m4", "moving rank 8")
     job.signal(holder, signal.SIGSTOP)
-    job.wait(lambda: job.events("start", host="m4", rank=9)[1:], "rank 9 returns")
+    job.wait(lambda: job.said("m4").count("moving rank") > 1, "the return begins again")
     # The return has given way, and the paused host has been absorbed from the copies that rank 8 had.
     assert "ended before they join" in job.said("m4")
-    assert any(it["host"] not in ("m4", holder) for it in job.events("start", rank=9))
+    third = job.wait(lambda: job.events("start", rank=9)[2:], "rank 9 moves again")[0]
+    assert third["host"] not in ("m4", holder)
     job.signal(holder, signal.SIGCONT)
     hold.unlink()
     job.goes_on(lambda hosts: hosts.count("m4") == 2)

@@ -48,8 +48,19 @@ impl Bookmark {
     }
 
     /// The history of which the taken ranks have left commits in `store`, if they have.
-    pub fn history(&self, store: &Path) -> Option<u64> {
-        self.taken.keys().find_map(|&rank| history_in_store(store, rank))
+    ///
+    /// # Errors
+    /// If none shows any, and one that had joined has left a folder without a legible state.
+    pub fn history(&self, store: &Path) -> io::Result<Option<u64>> {
+        let mut history = Ok(None);
+        for (&rank, last) in &self.taken {
+            match (history_in_store(store, rank), last) {
+                (Ok(Some(id)), _) => return Ok(Some(id)),
+                (Err(error), Process::Member(..)) => history = Err(error),
+                (Ok(None), _) | (Err(_), Process::OnHost(..)) => {}
+            }
+        }
+        history
     }
 
     pub fn write(&self, store: &Path, machine: &str) -> io::Result<()> {

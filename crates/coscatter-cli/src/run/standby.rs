@@ -44,8 +44,9 @@ enum Role {
     Spare,
     /// These of its command line, each on a host of that name.
     Own(Vec<(Rank, String)>),
-    /// None, since its return has failed. It stays until the job has other processes for those ranks.
-    TurnedBack,
+    /// None, since the return of these has failed. It stays until an epoch has begun with another process for one of them.
+    /// The others' old processes may never have been shut out.
+    TurnedBack(Vec<Rank>),
     Absorber,
     Full,
 }
@@ -66,6 +67,8 @@ pub struct Standby<'a> {
     bookmark: Bookmark,
     /// That of the commits which the machine had in the stores of its taken ranks, when this launcher began.
     history: Option<u64>,
+    /// The taken ranks that may have commits in their stores, and have not joined since they last stopped.
+    unresumed: BTreeSet<Rank>,
     config: Config,
     machine: String,
     output: &'a Output,
@@ -94,6 +97,11 @@ pub struct Standby<'a> {
     has_met: bool,
     /// As a spare, it is known to be this job's.
     is_vetted: bool,
+}
+
+/// A state that can't be read may have some.
+fn may_have_commits(history: &std::io::Result<Option<u64>>) -> bool {
+    !matches!(history, Ok(None))
 }
 
 impl<'a> Standby<'a> {
@@ -125,8 +133,7 @@ impl<'a> Standby<'a> {
         }
         let began = Instant::now();
         let history = bookmark.history(&store);
-        let offer = Offer { has_commits: history.is_some(), ..courier.launchers_offer(args.ranks) };
-        let mut leases = Leaseholder::new(offer, machine.clone());
+        let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
         courier.add_seeds(&bookmark.reserve_seeds);
         courier.add_seeds(&bookmark.voters);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
@@ -136,7 +143,9 @@ impl<'a> Standby<'a> {
             .filter(|it| !ranks.contains(&it.rank()))
             .for_each(|it| leases.inherit(it.clone()));
         let is_here = |seed: &SocketAddr| UdpSocket::bind((seed.ip(), 0)).is_ok();
+        let inherited = leases.offer().stopped.iter().map(Process::rank);
         Ok(Standby {
+            unresumed: inherited.filter(|_| may_have_commits(&history)).collect(),
             is_meeting_place: !bookmark.reserve_seeds.is_empty() || config.seeds.iter().any(is_here),
             is_vetted: !bookmark.taken.is_empty(),
             addresses: BTreeMap::new(),
@@ -148,7 +157,7 @@ impl<'a> Standby<'a> {
             own: ranks,
             store,
             bookmark,
-            history,
+            history: history.unwrap_or_default(),
             absence: None,
             has_closed: false,
             config,
@@ -205,7 +214,7 @@ impl<'a> Standby<'a> {
 
     /// Whether the launcher must stay even if none of its ranks runs.
     pub fn is_waiting(&self) -> bool {
-        matches!(self.role, Role::Spare | Role::Own(_) | Role::TurnedBack) || self.awaits_successor()
+        matches!(self.role, Role::Spare | Role::Own(_) | Role::TurnedBack(_)) || self.awaits_successor()
     }
 
     fn awaits_successor(&self) -> bool {
@@ -230,8 +239,9 @@ impl<'a> Standby<'a> {
 
     /// Whether it has anything to say to the job.
     fn is_active(&self) -> bool {
-        let Offer { taken, stopped, retaken, .. } = self.leases.offer();
+        let Offer { taken, stopped, retaken, has_commits, .. } = self.leases.offer();
         self.role != Role::Full
+            || *has_commits
             || !taken.is_empty()
             || !stopped.is_empty()
             || !retaken.is_empty()
@@ -258,11 +268,20 @@ impl<'a> Standby<'a> {
                 self.members.insert(rank, Process::Member(rank, name));
                 self.leases.note_joined(rank);
                 self.taken_back.remove(&rank);
+                self.unresumed.remove(&rank);
                 if !self.own.contains(&rank) {
                     self.change_bookmark(|it| _ = it.taken.insert(rank, Process::Member(rank, name)));
                 }
             }
             Note::Superseded(rank) => _ = self.running.remove(&rank),
+        }
+    }
+
+    /// The process of `rank` has crashed, and the next is about to start.
+    pub fn note_restart(&mut self, rank: Rank) {
+        let is_taken = self.bookmark.taken.contains_key(&rank) && !self.own.contains(&rank);
+        if is_taken && !self.has_closed && may_have_commits(&self.bookmark.history(&self.store)) {
+            self.unresumed.insert(rank);
         }
     }
 
@@ -317,6 +336,8 @@ impl<'a> Standby<'a> {
             }
             self.update_role();
             self.leases.set_purpose(if takes_more { self.purpose() } else { Purpose::Watch });
+            let is_due = |rank: &Rank| self.running.contains(rank) || self.leases.has_stopped(*rank);
+            self.leases.set_has_commits(self.unresumed.iter().any(is_due));
             if !self.is_active() {
                 break None;
             }
@@ -375,7 +396,7 @@ impl<'a> Standby<'a> {
             Role::Spare => Purpose::Spare,
             Role::Own(_) => Purpose::Return(self.unstarted()),
             Role::Absorber => own().map_or(idle, Purpose::Absorb),
-            Role::TurnedBack | Role::Full => idle,
+            Role::TurnedBack(_) | Role::Full => idle,
         }
     }
 
@@ -400,7 +421,7 @@ impl<'a> Standby<'a> {
                 self.output.note(NO_THIRD_COPIES);
                 // Each further try would send the job back to its checkpoint.
                 if matches!(self.role, Role::Own(_)) {
-                    self.role = Role::TurnedBack;
+                    self.role = Role::TurnedBack(ranks.clone());
                 }
                 Change::Kill(ranks)
             }
@@ -419,6 +440,7 @@ impl<'a> Standby<'a> {
                 Change::Start(vec![rank])
             }
             Duty::LetGo(rank) => {
+                self.unresumed.remove(&rank);
                 self.change_bookmark(|it| _ = it.taken.remove(&rank));
                 return None;
             }
@@ -441,6 +463,9 @@ impl<'a> Standby<'a> {
         self.note_absence(reply);
         if is_spare {
             super::vetting::demand_history(reply, self.args, self.history)?;
+        } else if self.history.take_if(|ours| reply.history.is_some_and(|it| it.0 != *ours)).is_some() {
+            // That job has no say in the note, which the one in the store needs to resume.
+            self.leases.forget_stopped();
         }
         if is_spare && !self.is_vetted {
             self.is_vetted = super::vetting::is_spare_of(reply, self.args, &self.config)?;
@@ -553,12 +578,12 @@ impl<'a> Standby<'a> {
                 };
                 return Ok(self.start_own(|_| is_unasked));
             }
-            Role::TurnedBack if self.leases.offer().stopped.is_empty() => {
+            Role::TurnedBack(ref ranks) if !ranks.iter().all(|&it| self.leases.has_stopped(it)) => {
                 ensure!(!self.running.is_empty(), NO_RETURN);
                 self.output.note(NO_RETURN);
                 self.role = Role::Own(Vec::new());
             }
-            Role::TurnedBack | Role::Absorber | Role::Full => {}
+            Role::TurnedBack(_) | Role::Absorber | Role::Full => {}
         }
         Ok(None)
     }

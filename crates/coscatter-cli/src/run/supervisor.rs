@@ -451,6 +451,7 @@ impl<'a> Job<'a> {
         } else if restartable && restarts < limit {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
+            self.standby.iter_mut().for_each(|it| it.note_restart(Rank(rank)));
             self.kill_strays_of(rank);
             if self.start(Incarnation { rank, restarts }) {
                 return;

@@ -62,7 +62,7 @@ impl Control {
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if offer.has_commits && !offer.stopped.is_empty() {
+        if offer.has_commits {
             self.directory.met = Met::Commits;
         }
         if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.met > Met::Nothing) {

@@ -62,6 +62,11 @@ impl Leaseholder {
         self.offer.purpose = purpose;
     }
 
+    /// Changes whether it warns ranks on empty stores of its commits.
+    pub fn set_has_commits(&mut self, has_commits: bool) {
+        self.offer.has_commits = has_commits;
+    }
+
     /// Takes in the reply to an offer that was `sent` at that time.
     pub fn hear(&mut self, now: Time, sent: Time, reply: &Reply) {
         self.expire(now);
@@ -76,7 +81,6 @@ impl Leaseholder {
             ranks.iter().for_each(|&rank| self.forget(rank));
             self.duties.push_back(Duty::Take(granted.cause, ranks));
         }
-        self.offer.has_commits &= reply.history.is_none();
         self.abandoned.extend(&reply.abandoned);
         reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
         for &(rank, succession) in &reply.stopped {
@@ -132,7 +136,8 @@ impl Leaseholder {
         self.offer.stopped.iter().filter(|it| matches!(it, Process::Member(..))).map(Process::rank).collect()
     }
 
-    fn has_stopped(&self, rank: Rank) -> bool {
+    /// Whether its process of `rank` has stopped, and the job may still count on that.
+    pub fn has_stopped(&self, rank: Rank) -> bool {
         self.offer.stopped.iter().any(|it| it.rank() == rank)
     }
 
@@ -164,7 +169,6 @@ impl Leaseholder {
 
     /// The process of `rank` has itself said that it joined.
     pub fn note_joined(&mut self, rank: Rank) {
-        self.offer.has_commits = false;
         self.offer.retaken.retain(|it| it.rank() != rank);
         self.abandoned.remove(&rank);
         self.move_of(rank).map(|it| it.id).into_iter().for_each(|id| self.finish(id));

@@ -22,9 +22,9 @@ pub struct Offer {
     pub given_back: Vec<(u64, Ending)>,
     /// Processes of its own that have stopped, while it is not known that their ranks have others.
     pub stopped: Vec<Process>,
-    /// Its machine's last launcher has left commits in their stores, and it has not seen the job go on since.
+    /// A rank that its machine has taken over may have commits in its store, and has stopped or is yet to join again.
     pub has_commits: bool,
-    /// Those of them whose ranks it has started again, until these have joined.
+    /// The stopped processes whose ranks it has started again, until these have joined.
     pub retaken: Vec<Process>,
 }
 
@@ -226,6 +226,7 @@ impl Offer {
             && self.taken.is_empty()
             && self.stopped.is_empty()
             && self.retaken.is_empty()
+            && !self.has_commits
     }
 
     /// How often it is made to a job of `size`.

@@ -190,7 +190,7 @@ impl Courier {
             .iter()
             .enumerate()
             .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
-        let seeds = self.has_lost_epoch().then_some(&self.seeds).into_iter().flatten();
+        let seeds = (self.has_lost_epoch() || offer.has_commits).then_some(&self.seeds).into_iter().flatten();
         let others = self.founder.iter().filter(|_| !offer.stopped.is_empty()).chain(&self.neighbour);
         for &address in voters.map(|(_, voter)| voter).chain(seeds).chain(others) {
             if !self.asked.contains(&address) {

@@ -13,9 +13,18 @@ pub fn read_in_store(store: &Path, name: &str) -> io::Result<String> {
 }
 
 /// The history of which the folder of `rank` in `store` has a commit, if its state shows one.
-pub fn history_in_store(store: &Path, rank: Rank) -> Option<u64> {
-    let (_, saved) = state::peek(&path::open(&store.join(format!("rank-{rank}")), false).ok()?)?;
-    coscatter_control::committed_history(&saved).map(|it| it.0)
+///
+/// # Errors
+/// If that folder is there and not empty, but has no state that can be read.
+pub fn history_in_store(store: &Path, rank: Rank) -> io::Result<Option<u64>> {
+    let folder = store.join(format!("rank-{rank}"));
+    match path::open(&folder, false).map(|it| state::peek(&it)) {
+        Ok(Some((_, saved))) => Ok(coscatter_control::committed_history(&saved).map(|it| it.0)),
+        Ok(None) if std::fs::read_dir(&folder)?.next().is_none() => Ok(None),
+        Ok(None) => Err(io::ErrorKind::InvalidData.into()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// Replaces the file `name` in the folder `store`, whole and durably. A new spare has no store yet, so this makes it.
