@@ -22,12 +22,24 @@ impl SpillFile {
                     bytemuck::allocation::try_zeroed_vec(count).map_err(|()| io::ErrorKind::OutOfMemory)?;
                 file.read_exact_at(&mut bytes, start).map(|()| bytes.into())
             })),
-            SpillRequest::Drop => self.0.take().and(None),
+            SpillRequest::Drop => {
+                *self = SpillFile(None);
+                None
+            }
         }
     }
 
     fn file(&mut self, folder: &Folder) -> io::Result<&File> {
         let file = self.0.take().map_or_else(|| folder.create_nameless(), Ok)?;
         Ok(self.0.insert(file))
+    }
+}
+
+/// A forked child has the descriptor too, and would keep the room. `CloseOnFork` would let a hung disk hold up every socket.
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        if let Some(file) = &self.0 {
+            _ = file.set_len(0);
+        }
     }
 }
