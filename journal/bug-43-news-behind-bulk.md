@@ -78,7 +78,7 @@ A tester of the windows found two regressions of 97d1f1f with real TCP. The sear
 
 The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to five times as long as later ones, and sometimes over twenty. Its windows must grow by round trips.
 With real TCP and 15 ms of jitter, one tester measured 2.1 to 4.8 times. Another had 1.1 to 6.7 s for 0.55 s in 19 jobs (cc17960: 4.3 to 12.3 s), and with 40 ms of jitter 1.7 to 18.2 s for 0.8 s (cc17960: 6.0 to 7.6 s in three jobs).
-The probable cause is that a path has only one chance of a quick first base, which one varying trip spoils. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more: `known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long`.
+The probable cause is that a path has only one chance of a quick first base, which one varying trip spoils. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more. The expected failure is now `known_issue_the_first_step_among_distant_hosts_takes_under_twice_as_long_as_the_next`.
 After a way has grown 100 ms longer, single rounds still took up to three times as long as others.
 
 With more senders to one host of 1 Mbit/s, the queue still grew. With real TCP, a tester had a kill 30 s into a round heard after 8.7 to over 20 s with 8 hosts of 4 ranks (cc17960: 7.4 to over 30 s),

@@ -21,6 +21,6 @@ Sizes are judged by the numbers of ranks, as if the old layout had been even.
 **Cause.** Each request, of up to 16,384 values, had cells from all over the block, and so scanned its whole file.
 
 **Fix.** Such a read goes over its cells up to 64 times, and asks for one range of the array each time. Sorting them would have taken memory beyond the bound.
-A read of over 64 requests still scans the files once for every 64.
+A read of over 64 requests still scans the files once for every 64: `known_issue_a_very_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_once`.
 
 **Test.** `a_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_only_a_few_times` counts the bytes that are read.

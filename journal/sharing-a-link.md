@@ -2,6 +2,9 @@
 
 This throttle has since been [replaced](one-window.md).
 
+No test shows a job starved by another program's queue. The channel's test model, where that queue is a fixed wait of 200 ms, did not show it:
+at 2, 10 and 100 Mbit/s, among 2, 3 and 5 hosts, and with the wait from the start or after 2 s, the job got at least 49% of the link. That model has no TCP and drops nothing.
+
 **Decision.** The delay-based throttle stays, with one more rule: once all frames to a peer have waited for over 60 ms for a second, they go in pairs,
 and the window grows while the receiver finds that the job has under 60% of the pairs' rate (`share.rs`).
 A smaller throttle that was built around that rule alone lost on the scale model, and is kept in the history as d6e3724c to 275b4b88.

@@ -49,16 +49,9 @@ fn bytes_read() -> u64 {
     counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
 }
 
-#[test]
-fn a_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_only_a_few_times() {
+/// How often a read of so many random cells goes over the file.
+fn scans_for_a_read_of(count: u64) -> u64 {
     const CELLS: u64 = 1 << 21;
-    // The count is that of the whole process.
-    if std::env::var_os("COUNTS_READS").is_none() {
-        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
-        alone.args(["--exact", std::thread::current().name().unwrap()]).env("COUNTS_READS", "");
-        let output = String::from_utf8(alone.output().unwrap().stdout).unwrap();
-        return assert!(output.contains(" 1 passed"), "{output}");
-    }
     let (root, cells) = (tempfile::tempdir().unwrap(), Vec::from_iter(0..CELLS));
     let values = Vec::from_iter((0..CELLS).map(coscatter_base::mix));
     job_with(
@@ -72,13 +65,43 @@ fn a_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_only_a_few_ti
     job_with(&[5], resizing, |world| {
         let result = world.open::<u64>(Round(1), &Layout::blocks(CELLS, 5)).unwrap();
         world.allreduce(Max, &[1]).unwrap();
-        if world.rank() == 0 {
-            let (cells, before) =
-                (Vec::from_iter(values[..1 << 20].iter().map(|it| it % CELLS)), bytes_read());
-            assert!(result.read(&cells).unwrap().into_iter().eq(cells.iter().map(|&it| values[it as usize])));
-            // It takes 64 requests. Each reads a little beyond its cells, and on a busy machine both holders are asked.
-            let scans = (bytes_read() - before) / (8 * CELLS);
-            assert!((1..20).contains(&scans), "the file was read {scans} times");
+        if world.rank() != 0 {
+            return 0;
         }
-    });
+        let (cells, before) =
+            (Vec::from_iter((0..count).map(|nth| coscatter_base::mix(nth) % CELLS)), bytes_read());
+        assert!(result.read(&cells).unwrap().into_iter().eq(cells.iter().map(|&it| values[it as usize])));
+        (bytes_read() - before) / (8 * CELLS)
+    })[0]
+}
+
+/// What this test prints in a process of its own, unless this is that process. The count of bytes is the whole process's.
+fn output_alone() -> Option<String> {
+    std::env::var_os("COUNTS_READS").is_none().then(|| {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.args(["--exact", std::thread::current().name().unwrap()]).env("COUNTS_READS", "");
+        String::from_utf8(alone.output().unwrap().stdout).unwrap()
+    })
+}
+
+#[test]
+fn a_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_only_a_few_times() {
+    if let Some(output) = output_alone() {
+        return assert!(output.contains(" 1 passed"), "{output}");
+    }
+    // It takes 64 requests. Each reads a little beyond its cells, and on a busy machine both holders are asked.
+    let scans = scans_for_a_read_of(1 << 20);
+    assert!((1..20).contains(&scans), "the file was read {scans} times");
+}
+
+#[test]
+#[should_panic(expected = "the file was read several times")]
+fn known_issue_a_very_long_read_in_random_order_goes_over_the_file_of_a_smaller_job_once() {
+    if let Some(output) = output_alone() {
+        // That process passes only if it has the expected panic.
+        assert!(!output.contains(" 1 passed"), "the file was read several times");
+        return println!("{output}");
+    }
+    let scans = scans_for_a_read_of(1 << 22);
+    assert!(scans < 3, "the file was read several times: {scans}");
 }

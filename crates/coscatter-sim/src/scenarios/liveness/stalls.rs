@@ -93,15 +93,26 @@ fn steps_stay_quick_once_every_way_has_grown_16_ms_longer() {
     assert!(after < 3 * before, "the longer way is taken for a queue: {after:?} against {before:?}");
 }
 
-#[test]
-fn the_first_step_is_not_much_slower_among_distant_hosts_whose_delays_vary() {
+fn first_two_steps_among_distant_hosts() -> [Duration; 2] {
     let mut scenario = four_hosts(200_000, 12_500_000);
     // Each trip takes up to as long again, at random.
     scenario.hardware.latency = ms(15);
     let mut job = Job::new(scenario, 0);
     job.net.machines[2..4].iter_mut().for_each(|it| it.distance = ms(30));
     let mut trial = Trial::launch(job).unwrap();
-    let [first, second] = [(); 2].map(|_| trial.step().unwrap().time);
+    [(); 2].map(|_| trial.step().unwrap().time)
+}
+
+#[test]
+#[should_panic(expected = "the first step is slow")]
+fn known_issue_the_first_step_among_distant_hosts_takes_under_twice_as_long_as_the_next() {
+    let [first, second] = first_two_steps_among_distant_hosts();
+    assert!(first < 2 * second, "the first step is slow: {first:?} against {second:?}");
+}
+
+#[test]
+fn the_first_step_is_not_much_slower_among_distant_hosts_whose_delays_vary() {
+    let [first, second] = first_two_steps_among_distant_hosts();
     assert!(first < 4 * second, "distance is taken for a queue: {first:?} against {second:?}");
 }
 
