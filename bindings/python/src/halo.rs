@@ -123,9 +123,12 @@ impl Halo {
         let left = Vec::from_iter(lock(&self.left).iter().map(|it| it.clone_ref(py)));
         let (given, mut due) = (Fields::or_complaint(fields)?.ok(), Vec::new());
         for round in left.into_iter().filter(|it| it.get().is_open(py)) {
-            let begun = Fields::or_complaint(round.get().fields.bind(py))?.ok();
-            let has_fields = given.as_ref().zip(begun).is_some_and(|(given, begun)| given.is_same(&begun));
-            due.extend(has_fields.then(|| (round.get().began, round)));
+            let its = round.get().fields.bind(py);
+            // Only this tells empty fields apart, or knows those that were refused.
+            let has_objects = its.len() == fields.len() && its.iter().zip(fields).all(|(a, b)| a.is(&b));
+            let begun = Fields::or_complaint(its)?.ok();
+            let has_items = given.as_ref().zip(begun).is_some_and(|(given, begun)| given.is_same(&begun));
+            due.extend((has_objects || has_items).then(|| ((!has_objects, round.get().began), round)));
         }
         Ok(due.into_iter().min_by_key(|it| it.0).map(|it| it.1))
     }

@@ -85,10 +85,11 @@ impl<'a> FieldMut<'a> {
         FieldMut { is_whole: Some(is_whole), ..self }
     }
 
-    /// Whether both are the same items.
+    /// Whether both are the same items. Where an empty array lies makes no difference.
     #[doc(hidden)]
     pub fn is_same(&self, other: &FieldMut) -> bool {
-        (self.first, self.item(), &self.axes) == (other.first, other.item(), &other.axes)
+        let is_empty = self.axes.iter().flatten().any(|axis| axis.0 == 0);
+        (is_empty || self.first == other.first) && (self.item(), &self.axes) == (other.item(), &other.axes)
     }
 
     /// The type of its items.
