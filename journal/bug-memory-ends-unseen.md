@@ -28,16 +28,29 @@ Sweeps by hand covered 17 calls, with one to four ranks and up to eight times th
 **Cause.** Its tables, the bindings' copies of the boxes and a halo's lists of them could not fail. Each box and each patch of the lattice was an allocation of its own, which used up the heap's reserve.
 
 **Fix.** Those lists are flat and fallible (`coscatter-base/src/lists.rs`), and the bindings convert one box at a time. The call gives *no memory*, and so does an `open` that must make the stored layout.
-`world.grid` fails its next round as *out of memory*. If it lacks memory after its last round, only that rank hears so, and its next `grid` gives the layout without a round, as after a doubt.
-One more round would have told all ranks, but would have changed the number of every later round of existing programs.
+`world.grid` fails its next round as *out of memory*.
 
 **Tests.** `test_a_layout_without_memory_raises_and_is_made_once_there_is_room` and `test_a_layout_without_memory_is_an_error_in_c`. All their cases abort without the fix.
 A tester then found that Python's `Layout.boxes` panicked: `test_a_list_of_boxes_without_memory_raises`.
 
-## Still open
+## A grid that failed on one rank alone
 
-`world.grid` can lack memory on one rank alone. A last round that confirms the layout was built, and passed the tests of grids and of interrupted calls.
-It was left out unfinished: the client in `tests/chaos` counts a grid as one round, and goes on after `outcome` without calling it again. No test shows the bug: the sweep of refused mappings did not reach it in a debug build.
+**Found by** the check of the promises against the fix above, which at first left this gap so as not to renumber the rounds of existing programs.
+
+**How it showed.** A rank that lacked memory after the last gather of `world.grid` got *no memory*, while the others had their layouts. That breaks promise 26.
+
+**Cause.** The layout is made from what the gathers give, so no round came after it.
+
+**Fix.** The call always ends with an empty gather, which a rank without its layout fails as *out of memory*. Bad boxes already failed such a round.
+
+**Cost.** One more small round for each `world.grid`, so every later round has a higher number than in 0.2.0. The time was not measured.
+
+**Test.** The case `crossed` of `test_a_layout_without_memory_raises_and_is_made_once_there_is_room`, which failed five times of five without the fix.
+The sweep over 32,768 plain boxes never reached the gap, probably since their layout fits in what the gathers have freed. With 131,072 it did, after 12 s. Slabs that cross need large tables for few boxes.
+
+**Tests that changed.** Those that stage a doubt of a grid's last round now stage it in the new one. The chaos client records two rounds for each grid, and calls it again after a doubt of the first.
+
+## Still open
 
 A library cannot choose a Rust program's allocator, and Rust's small allocations cannot fail. With the system's, memory that ends in the middle of a turn still aborts the rank. `coscatter::Allocator` avoids that.
 Stable Rust has no hook for a failed allocation, and `Box`, `BTreeMap` and `raft` have no form that can fail, so we know of no fix. `known_issue_a_rank_on_the_systems_allocator_survives_the_end_of_its_memory` shows it.

@@ -138,6 +138,25 @@ def a_round_whose_block_was_left_is_not_resumed_into_another_field(world):
     assert (outer, inner) == (2, 200)
 
 
+def a_round_whose_block_was_left_is_resumed_on_a_rank_without_boxes(world):
+    boxes = [[[(0, 4)], [(4, 8)]], []][world.rank]
+    halo = world.halo(world.grid([8], boxes, periodic=True), 1)
+    for again in (lambda field: field, list):
+        field = [np.ones(6) for _ in boxes]
+        with contextlib.suppress(TimeIsUp), halo.begin("sum", field):
+            raise TimeIsUp
+        halo.resume(again(field))
+        assert all(it.tolist() == [1, 2, 1, 1, 2, 1] for it in field)
+
+
+def a_refused_round_whose_block_was_left_gives_its_failure_when_it_is_resumed(world):
+    nodes, field = world.shared([7]), np.ones(1, [float, bool][world.rank])
+    with contextlib.suppress(TimeIsUp), nodes.begin("sum", field):
+        raise TimeIsUp
+    with pytest.raises(RoundFailed, match="no writeable"):
+        nodes.resume(field)
+
+
 def a_forked_child_cannot_add_to_an_accumulation(world):
     with world.accumulate(Layout.blocks(2, 2), "sum") as writes:
         if (child := os.fork()) == 0:
@@ -239,11 +258,38 @@ def a_question_is_a_new_one_once_outcome_has_given_the_commit_of_the_last(world)
     assert world.status()["decided"] == asked + 1
 
 
+def doubt_of_a_grids_last_round(world, mine, /):
+    """Rank 0 is left in doubt of that round, whose number this gives. Rank 1 holds it up, by a doubt of the first."""
+    name = world.allreduce("sum", np.random.default_rng().integers(2**60))
+    is_in_handler = [Path(tempfile.gettempdir(), f"handler-{name}-{rank}") for rank in range(2)]
+    last = world.status()["decided"] + 2
+    doubted = last - world.rank
+
+    def handler(number, frame):
+        status = world.status()
+        if status["stage"] == "idle" or status["decided"] < doubted - 1:
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            return
+        is_in_handler[world.rank].touch()
+        until(lambda: world.status()["decided"] >= doubted)
+        world.outcome(doubted)
+        raise TimeIsUp
+
+    if world.rank == 0:
+        until(is_in_handler[1].exists)
+    signal.signal(signal.SIGALRM, handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.1)
+    with pytest.raises(TimeIsUp):
+        world.grid([2], mine)
+    if world.rank == 1:
+        until(is_in_handler[0].exists)
+        world.grid([2], mine)
+    return last
+
+
 def a_grid_in_doubt_is_given_though_the_next_round_has_failed_without_this_rank(world):
     mine = [(world.rank, world.rank + 1)]
-    with interrupted(world):
-        asked = world.status()["decided"] + 1
-        world.grid([2], mine)
+    asked = doubt_of_a_grids_last_round(world, mine)
     if world.rank == 0:
         until(lambda: world.status()["decided"] > asked)
         world.outcome(asked)

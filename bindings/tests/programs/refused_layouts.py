@@ -9,6 +9,16 @@ from coscatter import Layout
 
 COUNT = 1 << 15
 boxes = [((at, at + 1), (0, 2)) for at in range(COUNT)]
+# Three cubes, each cut along another axis. Their layout takes far more memory than the rounds that gather them.
+SIDE = 1 << 10
+slabs = [
+    [
+        (start + at, start + at + 1) if axis == cube else (start, start + SIDE)
+        for axis, start in enumerate(corner)
+    ]
+    for cube, corner in enumerate([(0, 0, 0), (SIDE, 0, 0), (2 * SIDE, 0, 0)])
+    for at in range(SIDE)
+]
 memory = ctypes.CDLL(None)
 memory.stop_refusing.restype = ctypes.c_bool
 
@@ -17,7 +27,7 @@ def made(make):
     try:
         return make()
     except MemoryError:
-        assert world.rank == 1
+        assert world.rank == 1 and kind not in ("collective", "crossed")
         memory.stop_refusing()
         return make()
     except coscatter.RoundFailed as failure:
@@ -35,6 +45,7 @@ with coscatter.join() as world:
         "even": lambda: Layout.even_grid([1 << 16], [COUNT]),
         "boxes": lambda: Layout.grid([COUNT, 2], [boxes[::2], boxes[1::2]]),
         "collective": lambda: world.grid([COUNT, 2], boxes[world.rank :: 2]),
+        "crossed": lambda: world.grid([3 * SIDE, SIDE, SIDE], slabs[world.rank :: 2]),
         "halo": lambda: world.halo(grid, [1, 0]).bytes,
     }[kind]
     for mappings in itertools.count():

@@ -42,10 +42,12 @@ def ranks_learn_each_others_boxes(history):
         boxes = {rank: call.made.get("box") for rank, call in it.calls.items()}
         spoilt = {rank: how for rank, how in boxes.items() if how != "right"}
         history.counts[f"grids with {'a wrong box' if spoilt else 'right boxes'}"] += 1
-        for call in (call for call in it.gatherers if "same layout" in call.outcome):
+        last = history.rounds.get(it.number + 1)
+        gatherers = it.gatherers + (last.gatherers if last else [])
+        for call in (call for call in gatherers if "same layout" in call.outcome):
             if spoilt or not call.outcome["same layout"]:
                 yield 26, f"{call} got a layout, and {call.outcome}, from the boxes {boxes}"
-        refusal = getattr(history.rounds.get(it.number + 1), "failure", None)
+        refusal = last and last.failure
         # Nobody can tell whose box should have filled a gap.
         if spoilt and "gap" not in spoilt.values() and refusal and "Refused" in refusal["text"]:
             why = re.findall(r"ranks? (\d+)(?: and (\d+))?", refusal["text"].partition("why")[2])

@@ -179,7 +179,7 @@ def failures_cancel_what_is_behind(history):
 
 def doubt_needs_a_deadline(history):
     for call in (call for process in history.processes for call in process.calls if call.wait):
-        deadline, began = call.wait.get("deadline"), call.wait["t"]
+        deadline, began = call.wait.get("deadline"), call.wait.get("since", call.wait["t"])
         back = call.doubts[0]["t"] if call.doubts else (call.outcome or {"t": began})["t"]
         if call.doubts and (deadline is None or back < began + deadline - 0.002):
             yield 7, f"{call} was in doubt after {back - began:.3f} s, with the deadline {deadline}"

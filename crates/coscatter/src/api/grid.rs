@@ -21,13 +21,14 @@ impl World {
     /// The layout of a grid of `shape` in which this rank owns `my_box`, a range along each axis from 0. Collective.
     ///
     /// It is [`Layout::grid`] with the boxes of all ranks, which it learns in one [gather](World::gather), and then
-    /// [`Layout::periodic`]. A rank that is restarted alone cannot call it, since the others don't. Either all ranks call it
+    /// [`Layout::periodic`]. A last round confirms that every rank has the layout.
+    /// A rank that is restarted alone cannot call it, since the others don't. Either all ranks call it
     /// again after a restart, or each makes the layout by itself, with [`Layout::grid`] or [`Layout::even_grid`].
     ///
     /// # Errors
     /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
-    /// differ in the other arguments. It is a second round that then fails. After [`Error::InDoubt`], call it again at once:
-    /// it then waits for the same round, and goes on from there. Do the same after [`Error::NoMemoryForLayout`], once there is room.
+    /// differ in the other arguments. It is the last round that then fails. After [`Error::InDoubt`], call it again at once:
+    /// it then waits for the same round, and goes on from there. If that call gives [`Error::NoMemoryForLayout`], it is still in doubt.
     ///
     /// ```
     /// # use coscatter::{Config, Order, World};
@@ -50,7 +51,7 @@ impl World {
 
     /// Like [`grid`](World::grid), with any number of boxes: see [`Layout::from_boxes`]. Collective.
     ///
-    /// If any rank has several, it is two gathers.
+    /// If any rank has several, it is one more gather.
     pub fn grid_from_boxes(
         &self,
         shape: impl AsRef<[u64]>,
@@ -101,6 +102,7 @@ impl World {
         let is_same =
             |it: &Progress| matches!(it, Progress::Grid { arguments: earlier, .. } if *earlier == arguments);
         let mut outputs = match steps.resume(is_same)? {
+            Some((Progress::Grid { made: Some(grid), .. }, _)) => return Ok(grid),
             Some((Progress::Grid { outputs, .. }, _)) => outputs,
             _ => Vec::new(),
         };
@@ -118,20 +120,24 @@ impl World {
             self.gather_all((&steps, arguments), &list, &steps.need(try_collect(further))?, &mut outputs)?;
         }
         let further = outputs.get(1).map_or(&[][..], |it| bytemuck::cast_slice(it));
-        let verdict = match judge(bytemuck::cast_slice(&outputs[0]), further) {
-            Ok(verdict) => verdict,
-            Err(lack) => {
-                steps.postpone(Progress::Grid { arguments, outputs })?;
-                return Err(Error::of_layout(lack));
-            }
-        };
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
-        verdict.map_err(|(culprit, why)| {
-            let attend =
-                || self.gather_into(&table()?, claim, &[0_u64; 0], &mut [], steps.options(Options::new()));
-            let failure = (culprit != self.rank()).then(|| attend().err());
-            failure.map_or_else(|| steps.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
-        })
+        match steps.need(judge(bytemuck::cast_slice(&outputs[0]), further))? {
+            Ok(grid) => {
+                match self.confirm(&steps) {
+                    Ok(()) => Ok(grid),
+                    Err(error) => Err(steps
+                        .suspend(error, Progress::Grid { arguments, outputs: Vec::new(), made: Some(grid) })),
+                }
+            }
+            Err((culprit, why)) if culprit == self.rank() => Err(steps.refuse(&why)),
+            Err((_, why)) => self.confirm(&steps).and(Err(Error::Usage(why))),
+        }
+    }
+
+    /// The last round, which commits only if every rank has made the layout. It gathers nothing.
+    fn confirm(&self, steps: &Steps) -> Result<()> {
+        let ranks = steps.need(Layout::try_blocks(self.size() as u64, self.size()))?;
+        self.gather_into(&ranks, &[0_u64], &[0_u64; 0], &mut [], steps.options(Options::new())).map(drop)
     }
 
     /// Gathers a whole array as the next of the `outputs`.
@@ -148,7 +154,7 @@ impl World {
         let gathered =
             self.gather_into(layout, block, &cells, &mut outputs[nth], steps.options(Options::new()));
         gathered.map(drop).map_err(|error| {
-            steps.suspend(error, Progress::Grid { arguments, outputs: std::mem::take(outputs) })
+            steps.suspend(error, Progress::Grid { arguments, outputs: std::mem::take(outputs), made: None })
         })
     }
 }
@@ -267,13 +273,14 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     use coscatter_core::node::Answer;
     let world = World::join(crate::Config::default()).unwrap();
     let make = || world.grid([4, 2], [0..4, 0..2], Order::C, [false; 2]).unwrap();
-    // No real doubt can be made to end in a commit every time, so this stages one after the gather.
-    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
+    // No real doubt can be made to end in a commit every time, so this stages one after the last round.
     let layout = make();
-    let doubt = world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
-    let progress = Progress::Grid { arguments: digest(claim.concat()), outputs: vec![claim.concat()] };
+    let doubt = world.engine.requests.hand_over(Answer::InDoubt(Round(2), Vec::new()));
+    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
+    let progress =
+        Progress::Grid { arguments: digest(claim.concat()), outputs: Vec::new(), made: Some(layout.clone()) };
     world.steps(Collective::Grid, &[], None).unwrap().suspend(doubt, progress);
-    for rounds in [1, 2] {
+    for rounds in [2, 4] {
         assert_eq!(
             (make(), world.engine.requests.commit_state().unwrap().decided()),
             (layout.clone(), Round(rounds))

@@ -7,7 +7,7 @@ use crate::api::options::Options;
 use crate::error::{Error, Result};
 use crate::os::spare;
 use crate::progress::requests::{InCallback, Place, RequestQueue};
-use coscatter_base::{Collective, NoMemory, Purpose, Round};
+use coscatter_base::{Collective, Layout, NoMemory, Purpose, Round};
 use coscatter_core::halo::Rendezvous;
 use coscatter_core::node::{Answer, Call, Request};
 use coscatter_data::combine::Element;
@@ -22,6 +22,8 @@ pub(crate) enum Progress {
     Grid {
         arguments: u64,
         outputs: Vec<Vec<u64>>,
+        /// The layout, if the doubt is of the round that confirms it.
+        made: Option<Layout>,
     },
     Shared(Rendezvous),
     WantsCheckpoint,
@@ -118,13 +120,6 @@ impl<'a> Steps<'a> {
             *self.suspended() = Some((round, progress));
         }
         error
-    }
-
-    /// Keeps the `progress` of a call whose rounds have all committed, but which cannot give its result for now.
-    pub fn postpone(&self, progress: Progress) -> Result<()> {
-        let round = self.requests.commit_state()?.last_commit();
-        self.suspend(self.requests.hand_over(Answer::InDoubt(round, Vec::new())), progress);
-        Ok(())
     }
 
     /// Whether this rank's last collective call has kept its progress.

@@ -330,9 +330,9 @@ impl Rounds<'_> {
         }
     }
 
-    /// A rank may name a box that sticks out, that overlaps others, or that leaves a gap.
+    /// It is a gather, and a round that confirms the layout. A rank may name a box that sticks out, that overlaps others, or that leaves a gap.
     fn learn_boxes(&mut self, step: &Step, grid: &Grid) -> Result<()> {
-        let (client, number) = (self.client, self.next_step());
+        let client = self.client;
         let (mut mine, layout) = (grid.boxes[client.world.rank()].clone(), typed::layout(step, false));
         let is_some = (1..step.cells()).contains(&mine.iter().map(|it| it.end - it.start).product());
         let errs = is_some && client.deadline.is_none() && self.dice.one_in(5 * client.job.ranks);
@@ -343,19 +343,40 @@ impl Rounds<'_> {
             Some(_) => mine[0].end -= 1,
             None => {}
         }
+        self.announce(1, json!({"box": spoilt.unwrap_or("right")}));
         (self.calls, self.round, self.gathers) = (self.calls + 1, self.round + 1, 1);
-        let made = json!({"call": self.calls, "step": number, "as": self.round, "hot": step.hot_owner});
-        client.record.put("call", both(made, json!({"box": spoilt.unwrap_or("right")})));
-        self.note_wait(self.calls, None);
-        let learnt = client.world.grid(&grid.shape, &mine, layout.order(), &grid.periodic);
-        if matches!(learnt, Err(Error::Failed { round, .. }) if round.0 == self.round + 1) {
-            // It was two rounds: the gather went through, and the boxes were refused.
-            self.hear_gather(Ok(()), json!({}))?;
-            self.calls += 1;
-            client.record.put("call", json!({"call": self.calls, "step": number, "hot": step.hot_owner}));
+        self.announce(1, json!({}));
+        let (gather, last_call, began) = (Round(self.round), self.calls + 1, now());
+        let learn = |call| {
+            self.note_wait(call, None);
+            client.world.grid(&grid.shape, &mine, layout.order(), &grid.periodic)
+        };
+        let mut learnt = learn(self.calls);
+        match learnt {
+            Err(doubt @ Error::InDoubt { round, .. }) if round == gather => {
+                if let Err(error) = self.settle(self.calls, round, doubt) {
+                    return self.hear_failure(self.calls, error).map(|()| self.calls = last_call);
+                }
+                self.record_gather(json!({"round": round.0}));
+                learnt = learn(last_call);
+                while matches!(learnt, Err(Error::InDoubt { round, .. }) if round == gather) {
+                    learnt = learn(last_call);
+                }
+            }
+            Ok(_) | Err(Error::InDoubt { .. }) => self.pass_to_last_round(began),
+            Err(Error::Failed { round, .. }) if round > gather => self.pass_to_last_round(began),
+            Err(error) => return self.hear_failure(self.calls, error).map(|()| self.calls = last_call),
         }
+        (self.calls, self.round) = (last_call, self.round + 1);
         let same = learnt.as_ref().ok().map(|it| it.clone().with_components(step.components) == layout);
         self.hear_gather(learnt.map(drop), same.map(|it| json!({"same layout": it})).unwrap_or_default())
+    }
+
+    /// Records that a grid's gather went through. The next round has had the same deadline, `since` the call began.
+    fn pass_to_last_round(&self, since: f64) {
+        let deadline = self.client.deadline.map(|it| it.as_secs_f64());
+        self.client.record.put("wait", json!({"call": self.calls + 1, "deadline": deadline, "since": since}));
+        self.record_gather(json!({"round": self.round}));
     }
 
     fn scatter_on_demand(&mut self, call: Call, bad: Option<&'static str>) -> Result<()> {
@@ -384,7 +405,7 @@ impl Rounds<'_> {
 
     /// `got` is recorded if the round went through, also if the call was in doubt.
     fn hear_gather(&mut self, gathered: Result<()>, got: Value) -> Result<()> {
-        let (client, id) = (self.client, self.calls);
+        let id = self.calls;
         let fields = match gathered {
             Ok(()) => json!({"round": self.round}),
             Err(doubt @ Error::InDoubt { round, .. }) => match self.settle(id, round, doubt) {
@@ -394,13 +415,17 @@ impl Rounds<'_> {
             },
             Err(error) => return self.hear_failure(id, error),
         };
-        let fields = both(fields, got);
+        self.record_gather(both(fields, got));
+        Ok(())
+    }
+
+    fn record_gather(&self, fields: Value) {
+        let (client, id) = (self.client, self.calls);
         let kept: Vec<_> = client.world.kept().iter().map(|commit| (commit.round.0, commit.tag)).collect();
         let last = client.world.last_committed().map(|commit| (commit.round.0, commit.tag));
         client
             .record
             .put("outcome", both(json!({"call": id, "gathered": true, "kept": kept, "last": last}), fields));
-        Ok(())
     }
 
     fn start_waiting(&mut self, call: u64, may_give_up: bool) -> Option<Duration> {
