@@ -9,3 +9,6 @@
 **Fix.** It is left out only beside `perf`'s own variable.
 
 **Test.** `test_the_variable_prefix_tells_cases_apart`.
+
+**A test of that fix found** that a rank under `perf` then seemed to have unset an exported `PREFIX`, and never joined the others. It now counts with the one that `perf` was given.
+Test: `test_a_rank_under_perf_counts_with_the_prefix_that_perf_was_given`.

@@ -417,7 +417,7 @@ def test_a_job_that_has_resumed_as_another_of_the_scheduler_takes_its_machine_on
 )
 def test_a_case_is_tried_again_after_a_run_that_never_joins(tmp_path, before, between, tries):
     text = f"{before}; for try in $(seq 0 {tries - 1}); do {between}; COSCATTER_RESTARTS=$try case_ 1; done"
-    assert sums(launch(1, *script(text, tmp_path))) == [(1, 1)] * tries
+    assert sums(launch(2, *script(text, tmp_path))) == [(1, 2)] * tries
 
 
 @pytest.mark.parametrize(

@@ -107,6 +107,14 @@ def test_the_variable_prefix_tells_cases_apart(tmp_path):
     assert "have set other variables" in first_verdict("export PREFIX=$COSCATTER_RANK; case_ 1", tmp_path)
 
 
+def test_a_rank_under_perf_counts_with_the_prefix_that_perf_was_given(tmp_path):
+    perf = """sh -c 'PERF_BUILDID_DIR=/perf PREFIX=/usr "$@"; true' -"""
+    text = f'[ $COSCATTER_RANK = 1 ] || exec {perf} "$0" -c "$CASE"; exec "$0" -c "$CASE"'
+    assert sums(first_verdict(text, tmp_path, "env", "VALUE=1", "PREFIX=/opt")) == [(1, 2)]
+    text = f'PREFIX=$COSCATTER_RANK {perf} "$0" -c "$CASE"'
+    assert "have set other variables" in first_verdict(text, tmp_path / "other", "env", "VALUE=1")
+
+
 def test_a_last_try_by_exec_resumes_after_checks(tmp_path):
     text = 'DIES=1 case_ 1; case_ 1; DIES=1 case_ 1; COSCATTER_RESTARTS=1 VALUE=1 exec "$0" -c "$CASE"'
     assert sums(launch(2, *script(text, tmp_path))) == [(1, 2)] * 2

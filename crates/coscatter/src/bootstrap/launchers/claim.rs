@@ -36,11 +36,15 @@ impl Variables {
     /// Those that may say which case a program is to compute.
     pub(crate) fn of_case(&self) -> impl Iterator<Item = (&str, &str)> {
         // `perf` overwrites this one for its child.
-        let is_perfs = |name: &str| name == "PREFIX" && self.0.contains_key("PERF_BUILDID_DIR");
+        let is_perfs = |name: &str| name == "PREFIX" && self.is_below_perf();
         self.0
             .iter()
             .map(|(name, value)| (&**name, value.trim()))
             .filter(move |(name, _)| !super::ambient::is_ambient(name) && !is_perfs(name))
+    }
+
+    pub(super) fn is_below_perf(&self) -> bool {
+        self.has("PERF_BUILDID_DIR")
     }
 
     pub(super) fn is_empty(&self) -> bool {

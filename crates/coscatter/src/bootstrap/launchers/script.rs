@@ -1,6 +1,6 @@
 //! The process that a launcher has started as a rank, if that runs the program as a child: a shell, a driver or a wrapper.
 
-use super::ancestry::ancestors;
+use super::ancestry::{ancestors, ancestors_of};
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
 use super::known::{LAUNCHERS, Launcher, SUPERVISOR};
@@ -30,7 +30,7 @@ impl Script {
 
     /// The variables that it was given, and that may tell its cases apart.
     pub fn variables_of_case(&self) -> Vec<[String; 2]> {
-        of_case(&self.environment)
+        of_case(&self.pid, &self.environment)
     }
 
     /// The working folder and the store, as far as the script has changed them for this process.
@@ -51,7 +51,7 @@ pub(super) fn has_our_place(launcher: &Launcher, pid: &str) -> bool {
 
 /// Those that this process was started with. Programs and their libraries set others for each rank.
 pub(crate) fn variables_of_case() -> Vec<[String; 2]> {
-    of_case(&Variables::of_process("self").unwrap_or_default())
+    of_case("self", &Variables::of_process("self").unwrap_or_default())
 }
 
 /// Under `coscatter run`: how many processes are between it and this one, and the variables that it gives its ranks.
@@ -60,11 +60,16 @@ pub(crate) fn variables_of_launch() -> Option<(usize, Vec<[String; 2]>)> {
     let (depth, pid, daemon) =
         ancestors().enumerate().find_map(|(depth, pid)| Daemon::of(&pid).map(|it| (depth, pid, it)))?;
     let variables = (daemon == Daemon::OfRanks(SUPERVISOR)).then(|| Variables::of_process(&pid))??;
-    Some((depth, of_case(&variables)))
+    Some((depth, of_case(&pid, &variables)))
 }
 
-fn of_case(variables: &Variables) -> Vec<[String; 2]> {
-    variables.of_case().map(|(name, value)| [name.into(), value.into()]).collect()
+/// Below `perf`, which overwrites `PREFIX`, the one counts that `perf` was given.
+fn of_case(pid: &str, variables: &Variables) -> Vec<[String; 2]> {
+    let find_perf =
+        || ancestors_of(pid).filter_map(|it| Variables::of_process(&it)).find(|it| !it.is_below_perf());
+    let perfs = variables.is_below_perf().then(find_perf).flatten().unwrap_or_default();
+    let prefix = perfs.get("PREFIX").map(|value| ("PREFIX", value));
+    variables.of_case().chain(prefix).map(|(name, value)| [name.into(), value.into()]).collect()
 }
 
 /// Gives nothing if the paths are the same, and only the part below `first` if there is one: machines may differ in the rest.
