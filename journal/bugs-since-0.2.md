@@ -190,6 +190,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
 - [A spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
 - [A host that lost its disk during another's return stopped both](bug-restart-beside-a-return.md)
+- [Open: a restart lets a move go on without third copies](bug-restart-in-a-move-skips-third-copies.md)
 - [A returning launcher never ended after its return had failed](bug-turned-back-launcher-stays.md)
 - [Launchers with commits still let a job begin from nothing](bug-launcher-silent-about-commits.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)

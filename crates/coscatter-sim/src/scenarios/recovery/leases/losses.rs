@@ -76,6 +76,30 @@ fn a_host_is_taken_over_that_is_lost_before_a_successor_has_fetched_from_it() {
 }
 
 #[test]
+#[should_panic(expected = "no spare has taken over")]
+fn known_issue_a_host_is_not_taken_over_that_is_lost_after_a_rank_has_restarted_during_a_move() {
+    for_each_pair(Kind::Drain, (3, 1), |start, rank, lost| {
+        for restarted in (0..3).map(Rank).filter(|&it| it != rank) {
+            let mut site = start();
+            site.trial.job.kill(site.trial.job.newest(restarted));
+            site.launchers[restarted.index()].start(&mut site.trial.job, restarted, &site.voters.addresses);
+            let end = site.trial.now() + ms(200);
+            site.advance_until(|site| site.has_begun(rank) || site.trial.now() > end);
+            if !site.has_begun(rank) {
+                site.commit();
+            }
+            site.unplug(lost);
+            let end = site.trial.now() + ms(40_000);
+            site.until("a takeover", |site| site.machine_of(lost) != Some(lost) || site.trial.now() > end);
+            for stop in (0..site.trial.job.processes.len()).filter_map(|pid| site.trial.stop_of(pid)) {
+                assert!(matches!(stop, Stop::Superseded { .. }), "{stop}");
+            }
+            assert_ne!(site.machine_of(lost), Some(lost), "no spare has taken over");
+        }
+    });
+}
+
+#[test]
 fn third_copies_are_on_no_disk_while_rounds_can_commit() {
     for kind in [Kind::Drain, Kind::Return] {
         let mut site = Site::of(3, 1, 1);
@@ -105,11 +129,14 @@ fn a_deputy_keeps_all_its_copies_until_the_successor_has_all() {
     assert_eq!([0, 1].map(|pid| blocks(&site, pid)), [all; 2]);
 }
 
-/// Host 2 of three is to move, and no host that stays has room. Gives the machine that has its rank, once an epoch has begun.
-fn move_without_room(site: &mut Site, kind: Kind) -> Option<usize> {
+/// Of the two hosts that stay, both or only one can lack room.
+const FULL_HOSTS: [&[usize]; 3] = [&[0, 1], &[0], &[1]];
+
+/// Host 2 of three is to move, and the `full` hosts have no room. Gives the machine that has its rank, once an epoch has begun.
+fn move_without_room(site: &mut Site, kind: Kind, full: &[usize]) -> Option<usize> {
     site.start_successors(kind, 2);
-    (0..2).for_each(|pid| site.trial.job.processes[pid].disk.health = Health::Full);
-    site.trial.job.judge.bad_disks.extend([Rank(0), Rank(1)]);
+    full.iter().for_each(|&pid| site.trial.job.processes[pid].disk.health = Health::Full);
+    site.trial.job.judge.bad_disks.extend(full.iter().map(|&it| Rank(it as u32)));
     let end = site.trial.now() + ms(1000);
     site.advance_until(|site| site.has_begun(Rank(2)) || site.trial.now() > end);
     site.until("an epoch", |site| site.has_begun(Rank(2)));
@@ -120,19 +147,23 @@ fn move_without_room(site: &mut Site, kind: Kind) -> Option<usize> {
 #[test]
 fn ranks_stay_where_they_were_if_a_disk_has_no_room_for_third_copies() {
     for (kind, machine) in [(Kind::Drain, 2), (Kind::Return, 3)] {
-        let mut site = Site::of(3, 1, 1);
-        assert_eq!(move_without_room(&mut site, kind), Some(machine));
-        site.commit();
+        for full in FULL_HOSTS {
+            let mut site = Site::of(3, 1, 1);
+            assert_eq!(move_without_room(&mut site, kind, full), Some(machine));
+            site.commit();
+        }
     }
 }
 
 #[test]
 fn a_host_is_taken_over_that_is_lost_after_a_move_had_no_room_for_third_copies() {
     for (kind, lost) in [Kind::Drain, Kind::Return].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
-        let mut site = Site::of(3, 1, 2);
-        move_without_room(&mut site, kind);
-        site.unplug(lost);
-        site.commit();
+        for full in FULL_HOSTS {
+            let mut site = Site::of(3, 1, 2);
+            move_without_room(&mut site, kind, full);
+            site.unplug(lost);
+            site.commit();
+        }
     }
 }
 
