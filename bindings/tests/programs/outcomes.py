@@ -1,6 +1,7 @@
 """Calls that are interrupted, short of memory or unlike each other, on two ranks. The argument names the case."""
 
 import contextlib
+import itertools
 import os
 import resource
 import signal
@@ -124,6 +125,14 @@ def a_gather_of_complex_and_of_located_values_is_a_mismatch(world):
         parts = block.view(float).reshape(1, 2)
         mine = [(layout, block), (Layout.blocks(2, 2, components=2), parts)][world.rank]
         assert world.gather(*mine, [1 - world.rank]).tobytes() == block.tobytes()
+
+
+def pairs_go_with_their_parts_though_either_block_is_empty(world):
+    for pairs, owner in itertools.product([np.array([1 + 2j]), coscatter.located([3.0], [4])], range(2)):
+        layout = Layout.ranges([range(1 - owner), range(1 - owner, 1)], components=1 + world.rank)
+        block = [pairs, pairs.view(float).reshape(1, 2)][world.rank][: int(world.rank == owner)]
+        for got in world.gather(layout, block, [0]), world.pattern(layout, [0]).gather(block):
+            assert (got.dtype, got.tobytes()) == (block.dtype, pairs.tobytes())
 
 
 def a_round_whose_block_was_left_is_not_resumed_into_another_field(world):

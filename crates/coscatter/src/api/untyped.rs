@@ -87,7 +87,11 @@ impl TakenType {
     pub(super) fn defer(&self, call: Call, for_pairs: Option<Arc<Pattern>>) -> Call {
         let TakenType { usual, taken } = self.clone();
         Call::Deferred(Box::new(move |intent| {
-            let item = *taken.get_or_init(|| gathered_item(intent).unwrap_or(usual));
+            let components = match &call {
+                Call::Gather { spec, .. } | Call::PatternedGather { spec, .. } => spec.components,
+                _ => unreachable!("it is a gather"),
+            };
+            let item = *taken.get_or_init(|| gathered_item(intent, components, usual).unwrap_or(usual));
             let spec_in = |layout: &Layout, tag| Spec {
                 ty: item.ty(),
                 ..Options::<f64>::new().tag(tag).of_items(item).gather_spec(layout)
@@ -108,11 +112,14 @@ impl TakenType {
     }
 }
 
-fn gathered_item(intent: Option<Intent>) -> Option<Item> {
-    let Intent::Gather(Spec { ty, .. }, purpose) = intent? else { return None };
+/// Pairs go with their parts, so this rank's `components` say which of the two it has.
+fn gathered_item(intent: Option<Intent>, components: u32, usual: Item) -> Option<Item> {
+    let Intent::Gather(Spec { ty, components: theirs, .. }, purpose) = intent? else { return None };
     Some(match purpose.map(|it| it.call) {
+        _ if theirs == components => Item::Plain(ty),
         Some(Collective::GatherOf(Pairs::Complex)) => Item::Complex(ty),
         Some(Collective::GatherOf(Pairs::Located)) => Item::Located(ty),
+        _ if usual.ty() == ty => usual,
         _ => Item::Plain(ty),
     })
 }
