@@ -8,6 +8,6 @@
 
 **Fix.** The launcher makes the folder.
 
-**Test.** `test_a_new_spare_notes_its_ranks_before_they_have_made_its_store`.
+**Test.** `test_a_new_spare_notes_its_ranks_before_they_have_made_its_store`, which fails without the fix.
 
 **Cost.** Only its user may enter that folder.
