@@ -28,8 +28,8 @@ Second readings of the changed tests found these. They have yet to be made as st
 - The simulator's judges of [spinning](bug-checkpoints-called-spinning.md), [stuck](bug-long-fetch-called-stuck.md) and [late](bug-checkpoint-called-late.md) jobs allow more to checkpoints under a budget that no user can set. There they miss one of 54 planted late recoveries.
 - [Four scenes of speed or statistics](tests-that-hang-on-chance.md#all-scenes-dealt-afresh) had passed only by their seeds, and hold only the usual job to their old bounds.
 - The tests of restarts no longer have unnamed worlds whose script gives their ranks different stores. Those now need a name.
-- The chaos test makes real syncs only in the scene that cuts the power.
-- The test of a retry after a check run has one rank instead of two, and those of third copies lack a drain that is called off.
+- The chaos test makes real syncs only in the scene that cuts the power. Its client repeats a grid's confirming round without a record of that.
+- The tests of third copies lack a drain that is called off.
 - The test of a first case that dies before its join has no variant in which the cases share one name. Those can still be summed.
 
 ## The bugs
@@ -112,7 +112,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [The packaged crates do not build under a foreign `PROTOC`](bug-foreign-protoc.md)
 - [A forged number of ranks made a rank allocate without bound](bug-forged-count-of-ranks.md)
 - [A forked child's `add` succeeded, and its writes were lost](bug-forked-add-is-lost.md)
-- [Open: a forked child keeps the room of an accumulation's scratch file](bug-forked-child-keeps-spill-file.md)
+- [A forked child kept the room of an accumulation's scratch file](bug-forked-child-keeps-spill-file.md)
 - [Fortran: a checkpoint saved the wrong bytes, and `out=` wrote over other components](bug-fortran-assumed-rank.md)
 - [Fortran: a checkpoint failed once a rank had no particles](bug-fortran-empty-checkpoint.md)
 - [Fortran: a checkpoint of a polymorphic variable lost components](bug-fortran-polymorphic-items.md)
@@ -140,11 +140,12 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
 - [An upgrade that was killed on a full disk never resumed](bug-killed-upgrade-never-resumes.md)
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
-- [Open: a script's last try is refused its store after check runs](bug-last-try-after-a-check.md)
+- [A script's last try was refused its store after check runs](bug-last-try-after-a-check.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
 - [A launcher deleted a store that the job then demanded](bug-launcher-deletes-first-store.md)
 - [The launcher deleted the voters of a job that had just grown](bug-launcher-deletes-voters.md)
+- [Launchers with commits still let a job begin from nothing](bug-launcher-silent-about-commits.md)
 - [A launcher's note came too late, or said too little](bug-launchers-note.md)
 - [Two jobs were summed under launchers whose id is empty or constant](bug-launchers-without-an-id.md)
 - [`read` panicked after a linear result was opened as a grid](bug-linear-result-opened-as-grid.md)
@@ -189,10 +190,6 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A rank under `perf record` did not meet the others](bug-profiled-rank-never-meets.md)
 - [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
 - [A spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
-- [A host that lost its disk during another's return stopped both](bug-restart-beside-a-return.md)
-- [Open: a restart lets a move go on without third copies](bug-restart-in-a-move-skips-third-copies.md)
-- [A returning launcher never ended after its return had failed](bug-turned-back-launcher-stays.md)
-- [Launchers with commits still let a job begin from nothing](bug-launcher-silent-about-commits.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
@@ -203,7 +200,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Reinstalled seed hosts started afresh, and ousted the live job](bug-reimaged-seeds-start-afresh.md)
 - [A job with only checkpoints kept repaired files for good](bug-repaired-files-orphaned.md)
 - [Counting repeated keys in a sparse array took 2.5 kB a key](bug-repeated-sparse-keys.md)
-- [A job with a replacement from elsewhere did not resume](bug-replaced-job-never-resumes.md)
+- [Open in part: a job with a replacement from elsewhere did not resume](bug-replaced-job-never-resumes.md)
 - [A launcher with `--replace` joined whichever case was running](bug-replacement-of-the-next-case.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
 - [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
@@ -216,6 +213,8 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
 - [A job that had resumed with `--resize` ended its healthy ranks](bug-resized-job-ends-its-survivors.md)
 - [Each move in a resized job stood still for half the join timeout](bug-resized-job-moves-late.md)
+- [A host that lost its disk during another's return stopped both](bug-restart-beside-a-return.md)
+- [Open: a restart lets a move go on without third copies](bug-restart-in-a-move-skips-third-copies.md)
 - [A restart on two replaced stores went on without its checkpoint](bug-restart-on-replaced-stores.md)
 - [A voter that restarted after a failed move forgot its leases](bug-restarted-voter-forgets-a-lease.md)
 - [`restore` hung after a host had died while it was restoring](bug-restore-behind-dead-readers.md)
@@ -237,6 +236,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A seed's name that had gone stranded the job](bug-seed-name-gone.md)
 - [A seed refused `coscatter status` while slow stores were opening](bug-seed-vacant-while-stores-open.md)
 - [A job that had left its seeds could take in no empty disk and no new spare](bug-seedless-job-takes-no-machine.md)
+- [Launchers with the same old `--replace=ID` summed two cases](bug-shared-stale-id.md)
 - [Absorbers' shares joined apart, and split a drained host](bug-shares-join-apart.md)
 - [Reinstalled seeds still began afresh while two hosts of three were paused](bug-silent-beacons.md)
 - [Python: an accumulation wrapped a single value in silence, and copied it for every write](bug-single-value-cast.md)
@@ -266,6 +266,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Tidewater resumed a storm that had other steps](bug-tidewater-resumes-another-storm.md)
 - [Two refusals did not hold under `torchrun`](bug-torchrun-is-unguarded.md)
 - [By default, data left the seeds' tunnel](bug-traffic-leaves-tunnel.md)
+- [A returning launcher never ended after its return had failed](bug-turned-back-launcher-stays.md)
 - [Two finished drains revived each other](bug-two-drains-never-end.md)
 - [Two parts of one job both committed](bug-two-halves-commit.md)
 - [Two leases together replaced most voters](bug-two-leases-replace-most-voters.md)
@@ -280,6 +281,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [An upgraded job split after a handover that 0.2.0 had logged](bug-upgrade-ignores-a-handover.md)
 - [A vacated copy hid its original from a resize](bug-vacated-copy-hides-its-original.md)
 - [valgrind reported an uninitialised argument of `epoll_pwait`](bug-valgrind-and-epoll.md)
+- [Open in part: a variable that only a script's last command had did not tell its case apart](bug-variable-of-the-last-command.md)
 - [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
 - [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)
