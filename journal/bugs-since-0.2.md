@@ -102,6 +102,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [One unreadable block stopped every export](bug-export-stops-at-one-file.md)
 - [An export from stale logs gave an older round as the last](bug-export-trusts-stale-logs.md)
 - [An export made a private file readable by all](bug-export-widens-permissions.md)
+- [Open: on sshfs, a resume can take itself for a second start](bug-false-second-start-on-sshfs.md)
 - [A fault of an absorber during a host's return lost blocks, or stopped the job](bug-fault-during-return.md)
 - [A limit on file size that fell during `local` could end the program](bug-file-size-limit-ends-program.md)
 - [A finished drain came back with its host, and froze the job](bug-finished-drain-returns.md)
