@@ -1,12 +1,12 @@
 # The bugs since 0.2, and what their fixes cost
 
-**The main job took 4% longer a step in these runs, and about 1 s longer to start.** Runs vary by about as much: an earlier series gave 1.39 to 1.46 s for 0.2.0. These are the median seconds of five stored steps of
+**The main job took 1% longer a step in these runs, and about 1 s longer to start.** Runs vary by more: earlier series gave 1.37 to 1.46 s for 0.2.0, and 1.42 to 1.49 s for d36e2c29. These are the median seconds of five stored steps of
 `bench/throttled 8x2 200 storm --writes 2e6 --cells 2e7 --steps 5`, in three runs each, in turn, on a quiet 32-core machine. The floor is 1.28 s.
 
 | build | runs |
 |---|---|
-| c0858a51, which is 0.2.0 | 1.38, 1.37, 1.38 |
-| d36e2c29 | 1.44, 1.49, 1.42 |
+| c0858a51, which is 0.2.0 | 1.38, 1.38, 1.38 |
+| 51c28db9 | 1.35, 1.40, 1.42 |
 
 The other costs are on each bug's page, and most were not timed. The largest:
 
