@@ -3,7 +3,9 @@
 import itertools
 import os
 import signal
+import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 import test_moves_returns
@@ -45,10 +47,8 @@ def test_no_job_begins_beside_a_rebooted_spare_that_has_heard_the_last_of_its_ow
     start_reinstalled_hosts_beside(job, launch, "s0")
 
 
-@pytest.mark.parametrize("restarted", ["ranks", "launchers"])
-def test_no_job_begins_beside_spares_whose_program_is_still_loading(
-    job: Machines, launch: Callable[..., None], restarted: str
-) -> None:
+def restart_spares_slowly(job: Machines, launch: Callable[..., None], restarted: str) -> list[Path]:
+    """Spares get the whole job, and start its ranks again. Those load until these files are gone."""
     replace_hosts(job, launch, 3)
     holds, starts = [job.touch(f"hold-{it}") for it in SPARES], len(job.events("start"))
     if restarted == "ranks":
@@ -59,6 +59,21 @@ def test_no_job_begins_beside_spares_whose_program_is_still_loading(
         job.kill(*SPARES)
         launch(*SPARES)
     job.wait(lambda: len(job.events("start")) == starts + 6, "the spares start their ranks")
+    return holds
+
+
+@pytest.mark.parametrize(
+    ("restarted", "named"),
+    [("ranks", "nowhere"), ("launchers", "nowhere"), ("ranks", "launchers"), ("launchers", "script")],
+)
+def test_no_job_begins_beside_spares_whose_program_is_still_loading(
+    job: Machines, launch: Callable[..., None], restarted: str, named: str
+) -> None:
+    if named != "nowhere":
+        job.environment["COSCATTER_WORLD"] = "a"
+    if named == "script":
+        job.wrapper = ["env", "COSCATTER_WORLD=b"]
+    holds = restart_spares_slowly(job, launch, restarted)
     reinstall(job)
     last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
     launch(*FIRST)
@@ -67,6 +82,39 @@ def test_no_job_begins_beside_spares_whose_program_is_still_loading(
         hold.unlink()
     assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["round"] > last
     job.finish()
+
+
+class StoppedByLastCaseError(Exception):
+    pass
+
+
+NAMELESS = pytest.mark.xfail(
+    strict=True,
+    raises=StoppedByLastCaseError,
+    reason="known issue: the spares can't say whose commits they have",
+)
+
+
+@pytest.mark.parametrize(
+    ("restarted", "last"), [("ranks", "a"), ("launchers", "a"), pytest.param("ranks", None, marks=NAMELESS)]
+)
+def test_a_case_begins_beside_spares_that_have_commits_of_another_world(
+    job: Machines, launch: Callable[..., None], restarted: str, last: str | None
+) -> None:
+    if last:
+        job.environment["COSCATTER_WORLD"] = last
+    restart_spares_slowly(job, launch, restarted)
+    job.environment["COSCATTER_WORLD"], job.store = "b", "{}-b"
+    seen = len(job.events("step"))
+    # Some ranks are at the seeds for long enough to hear the spares.
+    launch("m0", "m1")
+    job.wait(lambda: len(job.events("start", host="m1")) == 4, "the ranks start")
+    time.sleep(2)
+    launch("m2")
+    job.wait(lambda: job.events("step")[seen:] or "with commits" in job.said("m0"), "a verdict")
+    if "with commits" in job.said("m0"):
+        raise StoppedByLastCaseError
+    assert sorted(set(job.events("step")[seen]["hosts"])) == FIRST
 
 
 def test_an_absorber_keeps_its_note_from_a_job_that_began_from_nothing(job: Machines) -> None:

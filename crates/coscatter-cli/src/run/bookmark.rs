@@ -3,7 +3,7 @@
 //! It lies in the store, so that the same command resumes after a reboot. It is only a hint: the job decides who runs a rank.
 
 use coscatter::Rank;
-use coscatter::observe::{Process, history_in_store, read_in_store, write_in_store};
+use coscatter::observe::{Process, history_in_store, read_in_store, world_in_store, write_in_store};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -61,6 +61,11 @@ impl Bookmark {
             }
         }
         history
+    }
+
+    /// Whether the folders of all taken ranks in `store` show that they belong to the world of this `name`.
+    pub fn is_of_world(&self, store: &Path, name: &str) -> bool {
+        self.taken.keys().all(|&rank| world_in_store(store, rank).is_some_and(|it| it == name))
     }
 
     pub fn write(&self, store: &Path, machine: &str) -> io::Result<()> {

@@ -12,7 +12,7 @@ use coscatter::observe::{
 use coscatter::{Config, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// How often it looks for replies, or else only for its ranks' notes.
@@ -104,6 +104,12 @@ fn may_have_commits(history: &std::io::Result<Option<u64>>) -> bool {
     !matches!(history, Ok(None))
 }
 
+/// The world of the taken ranks' commits. A script or the program may name it too, so their stores must bear the launcher out.
+fn world_of_commits(config: &Config, courier: &Courier, bookmark: &Bookmark, store: &Path) -> Option<u64> {
+    let name = config.world.as_deref().filter(|it| bookmark.is_of_world(store, it))?;
+    Some(courier.digest_of_world(name))
+}
+
 impl<'a> Standby<'a> {
     /// `own` has the ranks of the command line, each with the name of its host.
     pub fn new(
@@ -134,6 +140,7 @@ impl<'a> Standby<'a> {
         let began = Instant::now();
         let history = bookmark.history(&store);
         let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
+        leases.set_world(world_of_commits(&config, &courier, &bookmark, &store));
         courier.add_seeds(&bookmark.reserve_seeds);
         courier.add_seeds(&bookmark.voters);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
@@ -282,6 +289,7 @@ impl<'a> Standby<'a> {
         let is_taken = self.bookmark.taken.contains_key(&rank) && !self.own.contains(&rank);
         if is_taken && !self.has_closed && may_have_commits(&self.bookmark.history(&self.store)) {
             self.unresumed.insert(rank);
+            self.leases.set_world(world_of_commits(&self.config, &self.courier, &self.bookmark, &self.store));
         }
     }
 

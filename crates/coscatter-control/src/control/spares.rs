@@ -62,7 +62,7 @@ impl Control {
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if offer.has_commits {
+        if offer.has_commits && offer.world.is_none_or(|its| its == self.directory.world.id.name) {
             self.directory.met = Met::Commits;
         }
         if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.met > Met::Nothing) {

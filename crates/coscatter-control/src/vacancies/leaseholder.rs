@@ -67,6 +67,11 @@ impl Leaseholder {
         self.offer.has_commits = has_commits;
     }
 
+    /// Changes which world it says those are of.
+    pub fn set_world(&mut self, world: Option<u64>) {
+        self.offer.world = world;
+    }
+
     /// Takes in the reply to an offer that was `sent` at that time.
     pub fn hear(&mut self, now: Time, sent: Time, reply: &Reply) {
         self.expire(now);

@@ -24,6 +24,8 @@ pub struct Offer {
     pub stopped: Vec<Process>,
     /// A rank that its machine has taken over may have commits in its store, and has stopped or is yet to join again.
     pub has_commits: bool,
+    /// The digest of the name of the world whose commits those are, if that is certain.
+    pub world: Option<u64>,
     /// The stopped processes whose ranks it has started again, until these have joined.
     pub retaken: Vec<Process>,
 }
@@ -216,6 +218,7 @@ impl Offer {
             given_back: Vec::new(),
             stopped: Vec::new(),
             has_commits: false,
+            world: None,
             retaken: Vec::new(),
         }
     }

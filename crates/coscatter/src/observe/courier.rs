@@ -4,7 +4,7 @@
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
-use crate::bootstrap::world_id::keyed;
+use crate::bootstrap::world_id::{given_name, keyed};
 use crate::error::{Error, Result};
 use crate::transport::{self, Absence};
 use coscatter_base::EpochId;
@@ -99,6 +99,11 @@ impl Courier {
     /// The first offer of a launcher with `room` for so many ranks.
     pub fn launchers_offer(&self, room: u32) -> Offer {
         Offer { seeds: self.seeds_digest, ..Offer::new(self.name, room, Purpose::Watch) }
+    }
+
+    /// The digest by which ranks with this `COSCATTER_WORLD` know their world.
+    pub fn digest_of_world(&self, name: &str) -> u64 {
+        keyed(&self.key, &given_name(name))
     }
 
     /// Whether it has met no job but one with another list of seeds.

@@ -1,6 +1,8 @@
 //! A launcher's own files in a store. As for a rank's, nothing is trusted that another user can have put there.
 
 use super::entries::open_in;
+use super::job::JobRecord;
+use super::names::JOB;
 use super::{path, state};
 use coscatter_base::Rank;
 use rustix::fs::{AtFlags, OFlags, renameat, unlinkat};
@@ -25,6 +27,12 @@ pub fn history_in_store(store: &Path, rank: Rank) -> io::Result<Option<u64>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// The name of the world that the folder of `rank` in `store` belongs to, if it records one.
+pub fn world_in_store(store: &Path, rank: Rank) -> Option<String> {
+    let folder = path::open(&store.join(format!("rank-{rank}")), false).ok()?;
+    JobRecord::read(open_in(&folder, JOB, OFlags::RDONLY)).ok()??.owner.world_as_given().map(str::to_owned)
 }
 
 /// Replaces the file `name` in the folder `store`, whole and durably. A new spare has no store yet, so this makes it.

@@ -40,7 +40,7 @@ pub use export::Export;
 pub(crate) use export::{confirmed, layout_in};
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
-pub use loose::{history_in_store, read_in_store, write_in_store};
+pub use loose::{history_in_store, read_in_store, world_in_store, write_in_store};
 pub(crate) use owner::{Applicant, Attempt, Part};
 pub use path::sync as sync_folder;
 pub use restore::{Restored, restore_stores};

@@ -23,6 +23,13 @@ pub(super) struct Owner {
     pub attempt: Option<Attempt>,
 }
 
+impl Owner {
+    /// The world's name, without the mark of a rank that has taken a place in a running job.
+    pub fn world_as_given(&self) -> Option<&str> {
+        self.world.as_deref().map(|it| if let (name, Some(ANY)) = split(it) { name } else { it })
+    }
+}
+
 /// One try of one case, by a rank that a launcher has started.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {

@@ -177,7 +177,7 @@ fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
 /// may have for itself. The first names folders. The second is for other ranks, on whose machine `python` may be `python3`.
 fn names(config: &Config, script: Option<&Script>) -> [u64; 2] {
     if let Some(world) = &config.world {
-        return [lasting_digest(&[world.into()], &[None]); 2];
+        return [given_name(world); 2];
     }
     let [folder, store] = script.map(Script::changes).unwrap_or_default();
     let command =
@@ -189,6 +189,11 @@ fn names(config: &Config, script: Option<&Script>) -> [u64; 2] {
             &paths,
         )
     })
+}
+
+/// Both of those, for this `COSCATTER_WORLD`.
+pub(crate) fn given_name(world: &str) -> u64 {
+    lasting_digest(&[world.into()], &[None])
 }
 
 /// It names folders of stores, so it is part of the stored format.

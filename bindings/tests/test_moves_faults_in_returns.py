@@ -1,0 +1,95 @@
+"""Another host fails while one of a returning host's ranks is still loading."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import test_moves_returns
+from machines import Machines
+from test_moves_returns import ADDRESSES, FIRST, TIMEOUT
+
+job, launch = test_moves_returns.job, test_moves_returns.launch
+
+
+class LeftWithoutProcessError(Exception):
+    pass
+
+
+class StoresMissingError(Exception):
+    pass
+
+
+def await_seed(job: Machines) -> None:
+    listeners = Path(f"/proc/{job.commands['net'].pid}/net/tcp")
+    job.wait(lambda: f":{7000:04X} 00000000:0000 0A" in listeners.read_text(), "a rank listens at the seed")
+
+
+def begin_uneven_return(job: Machines, launch: Callable[..., None], seed: str) -> Path:
+    """Rank 2 of m1 shuts out that of s0. Rank 3 loads until this file is gone."""
+    job.environment["COSCATTER_SEEDS"] = f"{ADDRESSES[seed]}:7000"
+    launch(seed)
+    await_seed(job)
+    launch(*(it for it in FIRST if it != seed))
+    job.goes_on()
+    launch("s0")
+    job.hear("s0", "has met the job")
+    job.kill("m1")
+    job.goes_on(lambda hosts: "s0" in hosts)
+    hold = job.touch("hold-m1-3")
+    launch("m1")
+    job.hear("m1", "moving rank")
+    job.hear("s0", "a newer process")
+    time.sleep(1)
+    return hold
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LeftWithoutProcessError, reason="nobody starts rank 2 once the lease has lapsed"
+)
+def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease(
+    job: Machines, launch: Callable[..., None]
+) -> None:
+    job.environment |= TIMEOUT
+    hold = begin_uneven_return(job, launch, "m0")
+    pids = [it["pid"] for it in job.events("start", host="m2")]
+    for number in [signal.SIGSTOP, signal.SIGKILL]:
+        for pid in pids:
+            os.kill(pid, number)
+    job.hear("m1", "ended before they join")
+    hold.unlink()
+    seen, until = len(job.events("step")), time.monotonic() + 15
+    job.wait(lambda: job.events("step")[seen:] or time.monotonic() > until, "a verdict")
+    if not job.events("step")[seen:] and not Path(f"/proc/{job.events('start', rank=2)[-1]['pid']}").exists():
+        assert [job.commands[it].poll() for it in [*FIRST, "s0"]] == [None] * 4
+        raise LeftWithoutProcessError
+    job.finish()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StoresMissingError, reason="its launcher finds no voter to hold it back"
+)
+def test_known_issue_a_return_gives_way_to_the_only_seeds_host_that_restarts_on_an_empty_disk(
+    job: Machines, launch: Callable[..., None]
+) -> None:
+    hold = begin_uneven_return(job, launch, "m2")
+    # The others stand still, so that the host is back before it is missed, however busy this machine is.
+    for name in ["m0", "m1", "s0"]:
+        job.signal(name, signal.SIGSTOP)
+    job.kill("m2")
+    shutil.rmtree(job.folder / "m2")
+    launch("m2")
+    job.wait(lambda: len(job.events("start", host="m2")) == 4, "its ranks start")
+    await_seed(job)
+    seen = len(job.events("step"))
+    hold.unlink()
+    for name in ["m0", "m1", "s0"]:
+        job.signal(name, signal.SIGCONT)
+    job.wait(lambda: job.events("step")[seen:] or job.events("stop", host="m2"), "a verdict")
+    for stop in job.events("stop", host="m2"):
+        assert "are missing or old" in stop["error"]
+        raise StoresMissingError(stop["error"])
+    job.finish()
