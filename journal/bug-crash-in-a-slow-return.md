@@ -12,4 +12,4 @@ The spare's launcher should take rank 2 back once the voters call its succession
 
 **No fix was tried.** It was found too late to test a change to the rule for taking ranks back, where a mistake [ousts a living successor](bug-rank-taken-back-from-its-successor.md).
 
-**Test.** `test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease`.
+**Test.** `test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease`. Its first form failed to show the bug in 5 of 24 runs on a busy machine, of which one gave no verdict in 90 s. In the one that was read, the return gave way early and the spare took rank 2 back. So it now pauses the other hosts while the ranks restart.

@@ -1,10 +1,15 @@
 """Another host fails while one of a returning host's ranks is still loading."""
 
+import contextlib
+import itertools
 import os
+import re
 import shutil
 import signal
+import socket
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -13,6 +18,7 @@ from machines import Machines
 from test_moves_returns import ADDRESSES, FIRST, TIMEOUT
 
 job, launch = test_moves_returns.job, test_moves_returns.launch
+OTHERS = ["m0", "m1", "s0"]
 
 
 class LeftWithoutProcessError(Exception):
@@ -23,16 +29,30 @@ class StoresMissingError(Exception):
     pass
 
 
-def await_seed(job: Machines) -> None:
-    listeners = Path(f"/proc/{job.commands['net'].pid}/net/tcp")
-    job.wait(lambda: f":{7000:04X} 00000000:0000 0A" in listeners.read_text(), "a rank listens at the seed")
+def await_listeners(job: Machines, name: str, count: int) -> None:
+    table = Path(f"/proc/{job.commands['net'].pid}/net/tcp")
+    address = int.from_bytes(socket.inet_aton(ADDRESSES[name]), sys.byteorder)
+    listener = f"{address:08X}:.... 00000000:0000 0A"
+    job.wait(lambda: len(re.findall(listener, table.read_text())) >= count, f"the ranks of {name} listen")
+
+
+@contextlib.contextmanager
+def unmissed_restart_of_m2(job: Machines, listeners: int) -> Iterator[None]:
+    """The others stand still, so that its ranks are back before they are missed, however slowly they start."""
+    for name in OTHERS:
+        job.signal(name, signal.SIGSTOP)
+    yield
+    job.wait(lambda: len(job.events("start", host="m2")) == 4, "its ranks start")
+    await_listeners(job, "m2", listeners)
+    for name in OTHERS:
+        job.signal(name, signal.SIGCONT)
 
 
 def begin_uneven_return(job: Machines, launch: Callable[..., None], seed: str) -> Path:
     """Rank 2 of m1 shuts out that of s0. Rank 3 loads until this file is gone."""
     job.environment["COSCATTER_SEEDS"] = f"{ADDRESSES[seed]}:7000"
     launch(seed)
-    await_seed(job)
+    await_listeners(job, seed, 3)
     launch(*(it for it in FIRST if it != seed))
     job.goes_on()
     launch("s0")
@@ -56,8 +76,8 @@ def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_out
     job.environment |= TIMEOUT
     hold = begin_uneven_return(job, launch, "m0")
     pids = [it["pid"] for it in job.events("start", host="m2")]
-    for number in [signal.SIGSTOP, signal.SIGKILL]:
-        for pid in pids:
+    with unmissed_restart_of_m2(job, listeners=2):
+        for number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], pids):
             os.kill(pid, number)
     job.hear("m1", "ended before they join")
     hold.unlink()
@@ -76,18 +96,12 @@ def test_known_issue_a_return_gives_way_to_the_only_seeds_host_that_restarts_on_
     job: Machines, launch: Callable[..., None]
 ) -> None:
     hold = begin_uneven_return(job, launch, "m2")
-    # The others stand still, so that the host is back before it is missed, however busy this machine is.
-    for name in ["m0", "m1", "s0"]:
-        job.signal(name, signal.SIGSTOP)
-    job.kill("m2")
-    shutil.rmtree(job.folder / "m2")
-    launch("m2")
-    job.wait(lambda: len(job.events("start", host="m2")) == 4, "its ranks start")
-    await_seed(job)
+    with unmissed_restart_of_m2(job, listeners=3):
+        job.kill("m2")
+        shutil.rmtree(job.folder / "m2")
+        launch("m2")
     seen = len(job.events("step"))
     hold.unlink()
-    for name in ["m0", "m1", "s0"]:
-        job.signal(name, signal.SIGCONT)
     job.wait(lambda: job.events("step")[seen:] or job.events("stop", host="m2"), "a verdict")
     for stop in job.events("stop", host="m2"):
         assert "are missing or old" in stop["error"]
