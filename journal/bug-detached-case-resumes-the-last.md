@@ -11,7 +11,7 @@
 **Test.** `test_a_case_that_has_lost_its_ancestors_shares_no_store_with_another`.
 
 **Second fix,** for launchers without an id, and MPICH with its socket closed. A detached process stays in its script's session and group. If the leader of one is no ancestor, and has the same rank and job from the launcher, that is the script.
-The session alone would not do: ranks that a user starts from one shell share it, and must resume.
+The session alone would not do: ranks that a user starts from one shell share it, and must resume. At first this [took a pipeline's first command for the script](bug-pipeline-leader-taken-for-script.md).
 
 **Tests.** `test_a_detached_case_shares_no_store_under_a_launcher_without_an_id`, `test_a_detached_case_shares_no_store_under_mpich_with_its_socket_closed`, `test_ranks_that_one_shell_starts_in_the_background_resume_again_and_again`.
 

@@ -18,4 +18,7 @@ Test: `test_a_job_without_blocks_resumes_with_a_replacement_from_another_folder`
 The same test found this. All machines but one have been replaced from elsewhere, and that one has lost its disk as the job resumes. No store records the job's site, so that machine looks just like another folder's case.
 Letting it in was tried, as the first fix, and summed two cases. Recording the site in the store would mend it, and was not tried.
 
-**Tests.** `test_known_issue_a_job_resumes_whose_only_machine_at_its_site_has_lost_its_disk`, and `test_such_a_job_resumes_under_its_name` for the way out.
+A later check of resumes showed that one replacement is enough, if it is the one that loses its disk. The site is waived only between two stores of the job.
+Waiving it for an empty store was not tried, since that would let in a next case that has kept the id.
+
+**Tests.** `test_known_issue_a_job_resumes_whose_only_machine_at_its_site_has_lost_its_disk`, `test_known_issue_a_job_resumes_whose_replacement_from_another_folder_has_lost_its_disk`, and `test_such_a_job_resumes_under_its_name` for the way out.

@@ -507,6 +507,7 @@ def test_known_issue_under_mpirun_a_variable_of_only_the_last_command_tells_its_
         ("case_ 1", 'VALUE=10 exec "$0" -c "$CASE"'),
         ("case_ 1", 'exec env -u FINE "$0" -c "$CASE"'),
         ('timeout 100 "$0" -c "$CASE"', 'VALUE=10 exec timeout 100 "$0" -c "$CASE"'),
+        ("case_ 1", 'VALUE=10 exec timeout 100 "$0" -c "$CASE"'),
     ],
 )
 def test_a_variable_of_only_the_last_command_tells_its_case_apart(tmp_path, monkeypatch, first, last):
@@ -521,6 +522,34 @@ def test_each_rank_may_have_its_own_variables_if_all_scripts_execute_their_comma
     assert sums(launch(2, *script(text, tmp_path))) == [(10, 21)]
 
 
+def with_a_tool_on_rank_0(tool: str, variables: str) -> str:
+    return f'[ $COSCATTER_RANK = 1 ] || exec {tool} "$0" -c "$CASE"; {variables} exec "$0" -c "$CASE"'
+
+
+@pytest.mark.parametrize("variables, total", [("VALUE=10", 11), ("QUIET=1", 2)])
+def test_each_rank_may_have_its_own_variables_with_a_tool_on_only_one(tmp_path, variables, total):
+    text = with_a_tool_on_rank_0("timeout 100", variables)
+    assert sums(first_verdict(text, tmp_path, "env", "VALUE=1")) == [(1, total)]
+
+
+UNKNOWN_TOOL = """sh -c '"$@"; true' -"""
+
+
+@known_issue("bug-own-variables-under-a-tool")
+def test_known_issue_each_rank_may_have_its_own_variables_with_an_unknown_tool_on_only_one(tmp_path):
+    verdict = first_verdict(with_a_tool_on_rank_0(UNKNOWN_TOOL, "VALUE=10"), tmp_path, "env", "VALUE=1")
+    show_known_issue(is_seen="have set other variables" in verdict)
+    assert sums(verdict) == [(1, 11)]
+
+
+@known_issue("bug-variable-of-the-last-command")
+def test_known_issue_a_variable_of_a_last_command_under_an_unknown_tool_tells_its_case_apart(tmp_path):
+    text = f'[ $COSCATTER_RANK = 1 ] || case_ 1; VALUE=10 exec {UNKNOWN_TOOL} "$0" -c "$CASE"'
+    verdict = first_verdict(text, tmp_path, "env", "VALUE=1")
+    show_known_issue(is_seen=sums(verdict) == [(1, 11)])
+    assert "have set other variables" in verdict
+
+
 def without_an_id(text: str, folder: Path, *launcher: str) -> str:
     return run(*launcher, "env", "PMI_RANK=0", "PMI_SIZE=1", *script(text, folder / "store"))
 
@@ -533,6 +562,13 @@ def test_a_detached_case_shares_no_store_under_a_launcher_without_an_id(tmp_path
     said = without_an_id(f"{detaching(tmp_path)}; {text}", tmp_path, *launcher)
     assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
     assert sums(without_an_id(f"{detaching(tmp_path)}; detached 1", tmp_path, *launcher)) == [(1, 1)]
+
+
+def test_the_first_command_of_a_pipeline_is_not_taken_for_the_script(tmp_path):
+    cases = """set -m; for value in 1 10; do yes | VALUE=$value "$0" -c "$CASE"; done; true"""
+    rank = "env", "PMI_RANK=0", "PMI_SIZE=1", f"CASE={CASE}", f"COSCATTER_STORE={tmp_path}"
+    said = run("sh", "-c", '"$@"; true', "-", *rank, "bash", "-c", cases, sys.executable)
+    assert sums(said) == [(1, 1)] and EARLIER_JOIN in said
 
 
 def test_a_detached_case_shares_no_store_under_mpich_with_its_socket_closed(tmp_path):

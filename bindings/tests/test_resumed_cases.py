@@ -93,13 +93,24 @@ def test_known_issue_a_job_resumes_whose_only_machine_at_its_site_has_lost_its_d
         show_known_issue(is_seen=OTHER_SITE in job.said("m0"))
 
 
-def test_such_a_job_resumes_under_its_name(tmp_path):
+@known_issue("bug-replaced-job-never-resumes")
+def test_known_issue_a_job_resumes_whose_replacement_from_another_folder_has_lost_its_disk(tmp_path):
     with Machines(tmp_path) as job:
         job.wrapper = ["env", f"--chdir={tmp_path}"]
-        option = replace_from_elsewhere(job, [1, 2])
-        run("rm", "-r", tmp_path / "m0")
+        option = replace_from_elsewhere(job, [2])
+        run("rm", "-r", tmp_path / "new2")
+        resume(job, [2], option)
+        show_known_issue(is_seen=OTHER_SITE in job.said("m0"))
+
+
+@pytest.mark.parametrize("replaced, lost", [([1, 2], "m0"), ([2], "new2")])
+def test_such_a_job_resumes_under_its_name(tmp_path, replaced, lost):
+    with Machines(tmp_path) as job:
+        job.wrapper = ["env", f"--chdir={tmp_path}"]
+        option = replace_from_elsewhere(job, replaced)
+        run("rm", "-r", tmp_path / lost)
         job.environment["COSCATTER_WORLD"] = "mover.py"
-        resume(job, [1, 2], option)
+        resume(job, replaced, option)
         job.finish()
 
 

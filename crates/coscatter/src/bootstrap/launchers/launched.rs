@@ -3,7 +3,7 @@
 //! No launcher needs a known name for this: its variables are in that process's environment, and not in its parent's.
 
 use super::ancestry::{
-    ancestors, boot, command_line, has_own_terminal, is_running_rank, leaders, program_name,
+    ancestors, ancestors_of, boot, command_line, has_own_terminal, is_running_rank, leaders, program_name,
 };
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
@@ -51,7 +51,9 @@ pub(crate) fn launched_process() -> Option<String> {
     }
     // A script that has left this process in the background is no ancestor, but usually leads its session or group.
     let leader = leaders().find(|it| has_our_place(launcher, it));
-    Some(leader.filter(|it| !line.contains(it) && !is_interactive(it)).unwrap_or(pid))
+    // Under job control, the first command of a pipeline leads its group, and is itself below the script.
+    let is_script = |it: &String| !line.contains(it) && !ancestors_of(it).any(|above| above == pid);
+    Some(leader.filter(|it| is_script(it) && !is_interactive(it)).unwrap_or(pid))
 }
 
 /// What the innermost launcher calls this start of the rank, if no other start on this machine is likely to have that.

@@ -1,11 +1,14 @@
 //! The process that a launcher has started as a rank, if that runs the program as a child: a shell, a driver or a wrapper.
 
-use super::ancestry::{ancestors, ancestors_of};
+use super::ancestry::{ancestors, ancestors_of, program_name};
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
 use super::known::{LAUNCHERS, Launcher, SUPERVISOR};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
+
+/// These run one command as their child, so unlike a script they have no further case.
+const TOOLS: [&str; 5] = ["timeout", "time", "perf", "strace", "ltrace"];
 
 pub(crate) struct Script {
     pub pid: String,
@@ -55,11 +58,13 @@ pub(crate) fn variables_of_case() -> Vec<[String; 2]> {
 }
 
 /// Under `coscatter run`: how many processes are between it and this one, and the variables that it gives its ranks.
-/// Other launchers add unknown ones for each rank, or hide theirs.
+/// If all of those are [`TOOLS`], they count as none. Other launchers add unknown ones for each rank, or hide theirs.
 pub(crate) fn variables_of_launch() -> Option<(usize, Vec<[String; 2]>)> {
     let (depth, pid, daemon) =
         ancestors().enumerate().find_map(|(depth, pid)| Daemon::of(&pid).map(|it| (depth, pid, it)))?;
     let variables = (daemon == Daemon::OfRanks(SUPERVISOR)).then(|| Variables::of_process(&pid))??;
+    let is_tool = |pid: String| program_name(&pid).is_some_and(|name| TOOLS.contains(&&*name));
+    let depth = if ancestors().take(depth).all(is_tool) { 0 } else { depth };
     Some((depth, of_case(&pid, &variables)))
 }
 
