@@ -76,6 +76,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A communicator's ranks each summed alone under `coscatter run`](bug-communicator-sums-alone.md)
 - [A spare killed its joined ranks if they ran in a container](bug-contained-ranks-killed.md)
 - [A moved store and its original both counted as one voter](bug-copy-votes-as-its-original.md)
+- [Open: a job hangs if ranks crash during a slow return](bug-crash-in-a-slow-return.md)
 - [A copy that was damaged in place was never repaired](bug-damage-in-place.md)
 - [A damaged file was deleted before its rank had heard of the commit](bug-damaged-file-of-an-unheard-commit.md)
 - [A repair on a dead disk failed gathers and the close](bug-dead-disk-fails-gathers.md)
@@ -140,6 +141,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`status` overlooked a job under another of the user's groups](bug-job-under-other-group.md)
 - [A stored job's join overflowed a stack of 32 KiB](bug-join-overflows-small-stack.md)
 - [An upgrade that was killed on a full disk never resumed](bug-killed-upgrade-never-resumes.md)
+- [A spare of the last case stopped the next](bug-last-cases-spare-stops-the-next.md)
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
 - [A script's last try was refused its store after check runs](bug-last-try-after-a-check.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
@@ -174,17 +176,20 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A communicator was refused on one link with IPv4 and IPv6](bug-one-link-as-two-networks.md)
 - [One old disk of three stopped the job as disputed](bug-one-old-disk-of-three-disputed.md)
 - [One unusable store left a communicator's other ranks waiting](bug-one-unusable-store-under-a-communicator.md)
+- [Open: the only seed's host loses its disk during another's return, and stops both](bug-only-seed-lost-in-a-return.md)
 - [`open` in another layout mixed the records of two files](bug-open-mixes-two-copies.md)
 - [`open` of a pinned round hung when the rank's own file was bad](bug-open-pinned-hangs.md)
 - [`open` was *unavailable* for good beside a sound copy](bug-open-unavailable-beside-a-copy.md)
 - [A wait wrote `out` while another open round was reading that array](bug-out-overwrites-open-input.md)
 - [Python: `out=` refused padded arrays and lists of boxes](bug-out-refuses-parts.md)
 - [A spare on its own old store held up the next takeover](bug-own-store-spare.md)
+- [Open in part: ranks with their own variables did not meet if one ran under a tool](bug-own-variables-under-a-tool.md)
 - [A panic with an accumulation open ended the whole job](bug-panic-in-an-accumulation.md)
 - [A panic in the drop of an input hid the round's failure](bug-panic-in-an-inputs-drop.md)
 - [Split communicators, and the ranks' own small worlds, resumed each other](bug-parts-of-a-launch-share-a-store.md)
 - [One shortage of memory failed a pattern's complex rounds for good](bug-pattern-out-of-memory-for-good.md)
 - [Reads of two pinned rounds loaded a whole block for every chunk](bug-pinned-reads-thrash.md)
+- [The first command of a pipeline was taken for the script](bug-pipeline-leader-taken-for-script.md)
 - [Posts fill the seeds' links during a recovery](bug-posts-fill-the-seeds-links.md)
 - [Cases that differed in the variable `PREFIX` were summed](bug-prefix-tells-no-cases.md)
 - [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
