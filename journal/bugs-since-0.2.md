@@ -90,6 +90,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
 - [A drain onto a full disk succeeded, and stopped the job](bug-drain-onto-full-disk.md)
 - [Ranks moved onto a host that had just been drained](bug-drained-host-absorbs.md)
+- [An earlier case sent the resuming spares away, and their own then began from nothing](bug-earlier-case-dismisses-the-spares.md)
 - [After an earlier loss, a second block was given up beside a good copy](bug-earlier-loss-hides-a-good-copy.md)
 - [A rank that passed `[], []` failed a scatter that was not of float64](bug-empty-lists.md)
 - [A rank 0 that enlarged its input's pipe got only 4 KiB](bug-enlarged-input-pipe.md)

@@ -117,6 +117,33 @@ def test_a_case_begins_beside_spares_that_have_commits_of_another_world(
     assert sorted(set(job.events("step")[seen]["hosts"])) == FIRST
 
 
+def test_spares_outlast_an_earlier_case_at_their_seeds_and_resume_their_own(
+    job: Machines, launch: Callable[..., None]
+) -> None:
+    job.environment["COSCATTER_WORLD"] = "b"
+    replace_hosts(job, launch, 3)
+    job.kill(*SPARES)
+    reinstall(job)
+    last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    job.environment["COSCATTER_WORLD"], job.store = "a", "{}-a"
+    launch(*FIRST)
+    job.wait(lambda: job.events("step")[seen:], "the earlier case begins")
+    job.environment["COSCATTER_WORLD"], job.store = "b", "{}"
+    holds, starts = [job.touch(f"hold-{it}") for it in SPARES], len(job.events("start"))
+    launch(*SPARES)
+    job.wait(
+        lambda: len(job.events("start")) == starts + 6 or job.commands["s0"].poll() is not None, "a verdict"
+    )
+    assert job.commands["s0"].poll() is None, job.said("s0")
+    job.kill(*FIRST)
+    seen = len(job.events("step"))
+    for hold in holds:
+        hold.unlink()
+    step = job.wait(lambda: [it for it in job.events("step")[seen:] if it["host"] in SPARES], "a step")[0]
+    assert step["round"] > last
+    job.finish()
+
+
 def test_an_absorber_keeps_its_note_from_a_job_that_began_from_nothing(job: Machines) -> None:
     job.start([2] * 3, "--absorb")
     job.kill("m2")

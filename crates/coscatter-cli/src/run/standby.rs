@@ -524,6 +524,7 @@ impl<'a> Standby<'a> {
             | Verdict::Undecided
             | Verdict::Polling
             | Verdict::OtherSeeds
+            | Verdict::OtherWorld
             | Verdict::Draining(_) => return Ok(None),
         };
         if reason != self.said {

@@ -56,13 +56,16 @@ impl Control {
         if offer.seeds.zip(self.directory.world.id.seeds).is_some_and(|(its, ours)| its != ours) {
             return Reply::new(self.settings.job_config.size, Verdict::OtherSeeds);
         }
+        if offer.has_commits && offer.world.is_some_and(|its| its != self.directory.world.id.name) {
+            return Reply::new(self.settings.job_config.size, Verdict::OtherWorld);
+        }
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
             self.vacancies.call_reserves(mail, (&self.settings, coordinator), &mut self.directory);
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if offer.has_commits && offer.world.is_none_or(|its| its == self.directory.world.id.name) {
+        if offer.has_commits {
             self.directory.met = Met::Commits;
         }
         if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.met > Met::Nothing) {

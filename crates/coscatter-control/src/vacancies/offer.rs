@@ -154,6 +154,8 @@ pub enum Verdict {
     Draining(Draining),
     /// The job has another list of seeds, so it would take in no rank of this launcher.
     OtherSeeds,
+    /// The launcher's commits are another world's, so neither has a say over the other.
+    OtherWorld,
 }
 
 /// How a drain stands.

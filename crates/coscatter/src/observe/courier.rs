@@ -170,6 +170,7 @@ impl Courier {
                     self.has_met_other_seeds = true;
                     self.refused.insert(address);
                 }
+                Ok(reply) if reply.verdict == Verdict::OtherWorld => _ = self.refused.insert(address),
                 Ok(reply) if self.neighbour == Some(address) && !self.voters.contains(&address) => {
                     self.neighbours_reply = Some(reply)
                 }
