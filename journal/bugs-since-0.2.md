@@ -146,6 +146,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
 - [A script's last try was refused its store after check runs](bug-last-try-after-a-check.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
+- [A spare did not end with its job, since one of its ranks had loaded too late](bug-late-rank-outlives-the-close.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
 - [A launcher deleted a store that the job then demanded](bug-launcher-deletes-first-store.md)
 - [The launcher deleted the voters of a job that had just grown](bug-launcher-deletes-voters.md)

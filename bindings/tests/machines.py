@@ -155,9 +155,13 @@ class Machines:
         self.wait(lambda: self.commands[name].poll() is not None, f"{name} ends")
         return self.commands[name].returncode
 
-    def finish(self):
-        """Closes the job. Each launcher that has ranks in it must end well."""
+    def finish(self, replaced=()):
+        """Closes the job. Each launcher that has ranks in it must end well.
+
+        One that had been `replaced` may have lost only some of its ranks to its heir, and must then fail.
+        """
         hosts = set(self.goes_on())
         finish = self.touch("finish")
-        assert {name: self.code(name) for name in hosts} == dict.fromkeys(hosts, 0)
+        codes = {name: self.code(name) for name in hosts}
+        assert codes == {it: int(it in replaced and "a newer process" in self.said(it)) for it in hosts}
         finish.unlink()

@@ -107,7 +107,26 @@ def test_a_job_resumes_on_its_spares_though_the_hosts_that_they_replaced_start_t
         job.launch(name, "--spare")
     job.wait(lambda: job.events("step")[seen:] or job.commands["m0"].poll() is not None, "a verdict")
     assert job.events("step")[seen]["round"] > last
-    job.finish()
+    job.finish(replaced=["m1", "m2"])
+
+
+def test_a_spare_ends_with_the_job_though_one_of_its_ranks_has_loaded_too_late(job):
+    job.start([2] * 5)
+    for lost, spare in [("m1", "s0"), ("m2", "s1")]:
+        job.spare(spare)
+        job.kill(lost)
+        placed = job.goes_on()
+    job.kill(*set(placed))
+    for name in ["m1", "m2"]:
+        shutil.rmtree(job.folder / name)
+    job.touch("hold-s1-5")
+    for node in range(5):
+        job.boot(node)
+    job.hear("m0", "for any machine that had taken over")
+    for name in ["s0", "s1"]:
+        job.launch(name, "--spare")
+    job.goes_on(lambda hosts: hosts[4:6] == ["s1", "m2"])
+    job.finish(replaced=["m2"])
 
 
 def test_a_job_resumes_on_all_machines_after_spares_and_an_absorber(job):

@@ -89,6 +89,8 @@ pub struct Standby<'a> {
     /// Since a call was first heard to wait for an absent rank, unless the job has been heard to have all since.
     absence: Option<Duration>,
     has_closed: bool,
+    /// The ranks that were being taken back when the job closed. Any that had not joined it had another process there.
+    outrun: Vec<Rank>,
     waited_at: Instant,
     rest: Duration,
     rests_until: Instant,
@@ -167,6 +169,7 @@ impl<'a> Standby<'a> {
             history: history.unwrap_or_default(),
             absence: None,
             has_closed: false,
+            outrun: Vec::new(),
             config,
             machine,
             output,
@@ -269,7 +272,10 @@ impl<'a> Standby<'a> {
             }
             Note::Leased(_) | Note::LastLeases(..) => {}
             Note::Listens(rank, address) => _ = self.addresses.insert(rank, address),
-            Note::Closed => (self.has_closed, self.absence) = (true, None),
+            Note::Closed => {
+                (self.has_closed, self.absence) = (true, None);
+                self.outrun = self.taken_back.keys().copied().collect();
+            }
             Note::Joined(rank, name) => {
                 self.has_closed = false;
                 self.members.insert(rank, Process::Member(rank, name));
@@ -336,6 +342,11 @@ impl<'a> Standby<'a> {
     /// If a spare can never be of use, or no rank of a returning machine could move.
     pub fn poll(&mut self, takes_more: bool) -> Result<Option<Change>> {
         let change = loop {
+            let mut outrun = std::mem::take(&mut self.outrun);
+            outrun.retain(|it| self.running.contains(it) && self.taken_back.remove(it).is_some());
+            if !outrun.is_empty() {
+                break Some(Change::Kill(outrun));
+            }
             if let Some(duty) = self.leases.poll(self.began.elapsed()) {
                 match self.announce(duty) {
                     None => continue,
