@@ -126,6 +126,7 @@ def test_a_spare_ends_with_the_job_though_one_of_its_ranks_has_loaded_too_late(j
     for name in ["s0", "s1"]:
         job.launch(name, "--spare")
     job.goes_on(lambda hosts: hosts[4:6] == ["s1", "m2"])
+    job.hear("m2", "a newer process")
     job.finish(replaced=["m2"])
 
 
