@@ -1,7 +1,7 @@
 //! The version of everything that ranks say to each other. Builds that differ in it refuse each other's handshakes.
 
 /// Raise it with any change to the bytes of a message, or to what they mean.
-pub const VERSION: u8 = 16;
+pub const VERSION: u8 = 17;
 
 /// Each crate's digests of sample messages, which its tests keep up to date. The handshake covers these too.
 pub const DIGESTS: [&str; 4] = [

@@ -2,7 +2,7 @@
 
 use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
-use crate::plan::{Exponents, Finishes, Sample, Summary};
+use crate::plan::{Exponents, Finishes, Links, Sample, Summary};
 use coscatter_base::{
     BadInput, CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec,
     Topology,
@@ -120,6 +120,8 @@ pub struct Report {
     pub own_bytes: u64,
     /// Those of the round before.
     pub finishes: Finishes,
+    /// What the ranks know of their links.
+    pub links: Links,
     /// What the ranks' patterns remember, once any rank has called.
     pub pattern_version: Option<PatternVersion>,
 }
@@ -186,6 +188,7 @@ impl Report {
         self.exponents.merge(other.exponents);
         self.own_bytes = self.own_bytes.max(other.own_bytes);
         self.finishes.merge(other.finishes);
+        self.links.merge(other.links);
         merge_into(&mut self.pattern_version, other.pattern_version, PatternVersion::merge);
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);

@@ -3,7 +3,7 @@
 use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use crate::combine::Entry;
-use crate::plan::{Bucket, Plan, Routes};
+use crate::plan::{Bucket, LinkSpeed, Plan, Routes};
 use coscatter_base::{Durability, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub(crate) struct Context {
     roster: Arc<Roster>,
     /// Whether the routes are the plan's, and not only a guess that it will move nothing.
     pub is_planned: bool,
+    /// The plan's verdict, which is the same on all ranks. None until it has come, and in a round that needs no plan.
+    pub link: Option<LinkSpeed>,
     pub budget: Budget,
     pub is_gather: bool,
     /// See [`Workspace::follows_wide_round`](crate::Workspace::follows_wide_round).
@@ -57,6 +59,7 @@ impl Context {
             host,
             roster,
             is_planned: false,
+            link: None,
             budget: Budget::unplanned(&spec),
             is_gather: false,
             follows_wide_round: false,
@@ -82,7 +85,7 @@ impl Context {
         if !self.is_gather && plan.entries > 0 {
             self.fit_turns(plan.entries);
         }
-        self.is_planned = true;
+        (self.is_planned, self.link) = (true, plan.link);
         Ok(())
     }
 

@@ -222,6 +222,7 @@ impl Gather {
 
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
+        let conditions = conditions.under(self.context.link);
         workspace.messages.prefault();
         let Gather { context, arrays, stager, asker, aggregator, answerer, tools, .. } = self;
         tools.outbox.link.is_fast = conditions.link_is_fast;

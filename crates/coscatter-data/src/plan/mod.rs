@@ -14,6 +14,7 @@ mod dealt;
 mod estimates;
 mod exponents;
 mod lane;
+mod links;
 mod loads;
 mod moves;
 mod phase;
@@ -28,6 +29,7 @@ mod weights;
 
 pub use exponents::Exponents;
 pub use lane::Lane;
+pub use links::{LinkSpeed, Links};
 pub use moves::{Plan, Reuse};
 pub use routes::{Bucket, FEWEST_SLOTS, Routes};
 pub use sample::{Sample, Sampler};

@@ -1,6 +1,7 @@
 //! The plan, as it travels down the tree.
 
 use super::exponents::Exponents;
+use super::links::LinkSpeed;
 use super::summary::Summary;
 use super::weights::Weights;
 use super::{adaptive, dealt};
@@ -19,6 +20,8 @@ pub struct Plan {
     pub weights: Weights,
     /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
     pub fan_in: Option<u32>,
+    /// The verdict on the links. None if all ranks have set off without a plan.
+    pub link: Option<LinkSpeed>,
     /// What patterns may keep from their last round.
     pub reuse: Reuse,
     /// For about how many entries it was made. 0 if nothing was sampled.
@@ -102,6 +105,7 @@ impl Plan {
             exponents: now.exponents,
             own_bytes: now.own_bytes,
             fan_in: now.fan_in,
+            link: now.link,
             uses: self.uses + 1,
             ..self.clone()
         }

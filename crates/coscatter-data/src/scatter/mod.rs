@@ -266,6 +266,7 @@ impl Exchange {
 
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
+        let conditions = conditions.under(self.context.link);
         workspace.messages.prefault();
         self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
         workspace.accumulators.shed(&self.context);

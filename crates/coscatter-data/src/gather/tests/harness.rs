@@ -1,7 +1,7 @@
 //! A job of gathers without nodes, with a real survey and plan. A seed decides who lags, when links have room, and when the plan comes.
 
 use crate::flow::conditions::Conditions;
-use crate::plan::Plan;
+use crate::plan::{LinkSpeed, Plan};
 use crate::workspace::Workspace;
 use crate::{ExchangeError, Gather, Intent, Report};
 use bytemuck::{cast_slice, cast_slice_mut};
@@ -295,8 +295,10 @@ impl Running {
         let (report, sweep_cells) = (self.survey(Rank(0)), self.members[0].gather.sweep_cells());
         let (is_needed, summary) = (report.needs_plan, report.into_summary());
         let cells = (&self.job.layout(), sweep_cells);
-        let plan =
+        let mut plan =
             Plan::new(&self.job.job_config(), (&summary, Default::default()), cells, self.roster.topology());
+        let is_fast = self.job.link_is_fast.unwrap_or(mix(!self.job.seed) % 2 == 1);
+        plan.link = Some(if is_fast { LinkSpeed::Fast } else { LinkSpeed::Slow });
         self.plan = Some((plan, is_needed));
         self.members.iter_mut().for_each(|member| member.is_idle = false);
     }

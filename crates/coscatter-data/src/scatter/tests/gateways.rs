@@ -53,7 +53,8 @@ fn a_message_that_was_made_for_a_slow_link_leaves_though_the_link_has_turned_fas
     let job =
         Job { ranks: 10, host: |rank| rank, writes, aim, cells: 10 << 20, budget_bytes: 256 << 20, ..MANY };
     let mut running = job.start();
-    running.stalled = Some(Rank(1));
+    // Only a guess can turn.
+    (running.stalled, running.plan.link) = (Some(Rank(1)), None);
     running.settle(&mut |_, _| {}).unwrap();
     (running.job.link, running.stalled, running.members[1].is_idle) = (Link::Fast, None, false);
     running.finish();

@@ -4,7 +4,7 @@ use crate::ExchangeError;
 use crate::combine::{Block, Element};
 use crate::flow::conditions::Conditions;
 use crate::flow::message::Message;
-use crate::plan::{Plan, Summary};
+use crate::plan::{LinkSpeed, Plan, Summary};
 use crate::scatter::{Exchange, ScatterCall};
 use crate::workspace::Workspace;
 use bytes::Bytes;
@@ -25,6 +25,7 @@ const MOST_TURNS: u64 = 20_000_000;
 pub enum Link {
     Slow,
     Fast,
+    /// Each turn before the plan has another guess, and the seed picks the verdict.
     Changing,
 }
 
@@ -208,12 +209,17 @@ impl Running {
         let members = (0..).zip(workspaces).map(member).collect();
         let job_config =
             JobConfig { policy: if job.moves { Policy::Dealt } else { Policy::Direct }, ..job_config };
-        let plan = Plan::new(
+        let mut plan = Plan::new(
             &job_config,
             (&Summary::default(), Default::default()),
             (&job.layout(), u64::MAX),
             roster.topology(),
         );
+        plan.link = Some(match job.link {
+            Link::Slow => LinkSpeed::Slow,
+            Link::Fast => LinkSpeed::Fast,
+            Link::Changing => [LinkSpeed::Slow, LinkSpeed::Fast][(mix(!job.seed) % 2) as usize],
+        });
         let (awaited, random, pairs) = (job.ranks, mix(job.seed), BTreeSet::new());
         Running {
             job,

@@ -10,6 +10,7 @@ mod on_demand;
 mod passes;
 mod views;
 
+use crate::plan::LinkSpeed;
 use coscatter_base::{Durability, Stats};
 use harness::{Job, Link};
 
@@ -44,8 +45,16 @@ fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one_wi
     for binades in [0, 40] {
         let job = Job { writes: |_| 60_000, cells: 900_000, budget_bytes: 8 << 20, binades, ..USUAL };
         let sent = |link| total(&Job { link, ..job }.run(), |stats| stats.entries_sent);
-        let [slow, changing, fast] = [Link::Slow, Link::Changing, Link::Fast].map(sent);
-        assert!(slow < changing && changing < fast, "{slow}, {changing} and {fast} entries");
+        let [slow, fast] = [Link::Slow, Link::Fast].map(sent);
+        assert!(slow < fast, "{slow} and {fast} entries");
+        // Whatever each rank would guess in each turn, the plan's verdict holds.
+        for (verdict, is_like_slow) in [(LinkSpeed::Slow, true), (LinkSpeed::Fast, false)] {
+            let mut running = Job { link: Link::Changing, ..job }.start();
+            running.plan.link = Some(verdict);
+            let sent = total(&running.finish().0, |stats| stats.entries_sent);
+            let is_as_told = sent.abs_diff(if is_like_slow { slow } else { fast }) < (fast - slow) / 4;
+            assert!(is_as_told, "{sent} entries under {verdict:?}, beside {slow} and {fast}");
+        }
     }
 }
 
