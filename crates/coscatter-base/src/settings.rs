@@ -125,7 +125,7 @@ const ACCUMULATORS: u64 = 4;
 const OUTBOX: u64 = 1;
 /// Frames in flight. Their image in socket buffers takes as much again.
 const FLIGHT: u64 = 1;
-/// Entries from other hosts, in socket buffers or waiting for their sweep.
+/// Entries from other hosts, in socket buffers or waiting to be merged. Long turns cut it into credit, admission and a batch.
 const CREDIT: u64 = 3;
 const RINGS: u64 = 1;
 /// Frames and entries that are relayed for others.
@@ -243,21 +243,20 @@ impl JobConfig {
         self.share(FLIGHT)
     }
 
-    /// How much each of so many peers may have sent to a rank, and not seen taken. More would only wait outside the cache.
-    pub fn credit_bytes(&self, peers: usize) -> usize {
-        ((self.share(CREDIT) + self.ceded_bytes(peers)) / peers).clamp(4 << 10, 2 << 20)
+    /// How much each of so many peers may have sent to a rank unasked, and not seen taken. More would only wait outside the cache.
+    pub fn credit_bytes(&self, peers: usize, has_long_turns: bool) -> usize {
+        let ceded = if has_long_turns { self.long_turn_bytes() } else { 0 };
+        (self.share(CREDIT).saturating_sub(ceded) / peers).clamp(4 << 10, 2 << 20)
     }
 
-    /// The part of the pool that a rank with so many peers uses.
-    pub fn pool_bytes(&self, peers: usize) -> usize {
-        self.staging_bytes() - self.ceded_bytes(peers)
+    /// The most that a connection's turn asks room for at once. The outbox then holds others, to go on with meanwhile.
+    pub fn ask_bytes(&self) -> usize {
+        (self.outbox_bytes() / 4).clamp(4 << 10, 2 << 20)
     }
 
-    /// What the pool gives up to credit, so that each of hundreds of peers can still send a message of several full packets.
-    fn ceded_bytes(&self, peers: usize) -> usize {
-        const AMPLE_CREDIT_BYTES: usize = 128 << 10;
-        let ample = AMPLE_CREDIT_BYTES.min(self.share(1) / 32);
-        (peers * ample).saturating_sub(self.share(CREDIT)).min(self.staging_bytes() / 4)
+    /// What long turns take of the share for credit: the messages that a rank has admitted, and up to half for its merger's batch.
+    pub fn long_turn_bytes(&self) -> usize {
+        2 * self.share(1).max(self.ask_bytes())
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
@@ -363,16 +362,15 @@ impl JobConfig {
 }
 
 #[test]
-fn among_many_hosts_the_pool_cedes_room_to_credit_and_together_they_keep_to_their_shares() {
+fn credit_admission_and_the_batch_together_keep_to_their_share() {
     let (durability, policy) = Default::default();
     let job_config = JobConfig { size: 8000, budget_bytes: 256 << 20, durability, keep: 2, policy };
-    let (pool, credit) = (job_config.staging_bytes(), job_config.share(CREDIT));
-    assert_eq!(job_config.pool_bytes(64), pool, "few hosts have ample credit without it");
-    assert!(job_config.credit_bytes(512) >= 2 * credit / 512, "{} bytes", job_config.credit_bytes(512));
+    let rest = job_config.long_turn_bytes();
+    assert!(job_config.ask_bytes() <= rest / 2, "any ask can be admitted");
     for hosts in 1..=1000 {
-        assert!(job_config.pool_bytes(hosts) >= pool - pool / 4, "{hosts} hosts");
+        assert!(hosts * job_config.credit_bytes(hosts, false) <= job_config.share(CREDIT), "{hosts} hosts");
         assert!(
-            job_config.pool_bytes(hosts) + hosts * job_config.credit_bytes(hosts) <= pool + credit,
+            hosts * job_config.credit_bytes(hosts, true) + rest <= job_config.share(CREDIT),
             "{hosts} hosts"
         );
     }

@@ -13,7 +13,7 @@ use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// malloc recycles smaller buffers well by itself. No message of a round is larger, and a rare frame should leave no slab behind.
-const ARENA_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
+const ARENA_BYTES: RangeInclusive<usize> = 16 << 10..=(1 << 20) + (1 << 10);
 /// Payloads are aligned as malloc's are.
 const GRAIN_BYTES: usize = 16;
 
@@ -132,14 +132,20 @@ impl Payload {
     ///
     /// Credit counts a payload's length. So what it leaves empty returns at once, and a short one moves out of the arena.
     pub fn freeze(mut self) -> Bytes {
-        let used = self.len().next_multiple_of(GRAIN_BYTES);
         match &self.arena {
             None => return std::mem::take(&mut self.bytes).freeze(),
-            Some(_) if used < *ARENA_BYTES.start() => return Bytes::copy_from_slice(&self),
-            Some(buffers) if used < self.capacity() => _ = buffers.arena().put(self.bytes.split_off(used)),
-            Some(_) => {}
+            Some(_) if self.len() < *ARENA_BYTES.start() => return Bytes::copy_from_slice(&self),
+            Some(_) => self.shrink_to_fit(),
         }
         Bytes::from_owner(self)
+    }
+
+    /// Gives its arena what it has left empty.
+    pub fn shrink_to_fit(&mut self) {
+        let used = self.len().next_multiple_of(GRAIN_BYTES);
+        if let Some(buffers) = self.arena.as_ref().filter(|_| used < self.bytes.capacity()) {
+            buffers.arena().put(self.bytes.split_off(used));
+        }
     }
 
     /// The most that it can hold.

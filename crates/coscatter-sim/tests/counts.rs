@@ -54,6 +54,7 @@ fn nobody_says_that_it_has_nothing(counts: &Counts) {
             Purpose::Exchange(Cargo::Entries | Cargo::Results) => true,
             Purpose::Exchange(Cargo::Nothing) => is_one_for_each_copy,
             Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
+            Purpose::Exchange(Cargo::Ask) => sent(from, to, Cargo::Entries),
             Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
             Purpose::Exchange(Cargo::Pages) => false,
             Purpose::Control => share_control(counts, from, to) || is_one_for_each_copy,

@@ -20,10 +20,6 @@ pub(crate) struct Budget {
     pub band: u32,
     /// How many sweeps a host sends to another in one turn.
     pub lap: u32,
-    /// How many turns a connection has in a lap. Each is for some of the mergers behind it.
-    pub turns: u32,
-    /// Whether hosts keep to the [`schedule`](super::schedule) while their links are slow.
-    pub is_paired: bool,
     /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
     pub source_has_no_table: bool,
@@ -97,8 +93,6 @@ impl Budget {
         Budget {
             band: 1,
             lap: 1,
-            turns: 1,
-            is_paired: false,
             aggregates_wide_sums: false,
             source_has_no_table: false,
             slot_bytes,

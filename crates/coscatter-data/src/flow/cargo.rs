@@ -17,8 +17,10 @@ pub enum Cargo {
     Results,
     /// A message for either of those that holds no entry or value.
     Nothing,
-    /// A merger's credit.
+    /// A receiver has room.
     Credit,
+    /// A sender asks for room.
+    Ask,
     /// The tally's counts.
     Counts,
 }
@@ -32,7 +34,10 @@ impl Cargo {
             Message::Handoff | Message::Return(_) => return Ok(Some(Cargo::Pages)),
             Message::Requests(_) => return Ok(Some(Cargo::Entries)),
             Message::Gather => return Ok(Some(Cargo::Results)),
-            Message::Credit(_) | Message::Blocked | Message::Merged { .. } => return Ok(Some(Cargo::Credit)),
+            Message::Credit(_) | Message::Go | Message::Blocked | Message::Merged { .. } => {
+                return Ok(Some(Cargo::Credit));
+            }
+            Message::Ask(_) => return Ok(Some(Cargo::Ask)),
             Message::Sent { .. } | Message::Expected { .. } | Message::Counts(_) => {
                 return Ok(Some(Cargo::Counts));
             }

@@ -10,14 +10,10 @@ use std::sync::Arc;
 
 /// How many entries one stage handles before the others, and the network, have their turn.
 pub(crate) const QUANTUM: usize = 128 << 10;
-/// A message of this length costs few packets for its bytes. Hosts drift apart, and a link's queue must then hold about √hosts
-/// of their turns, so longer ones would overflow it.
-const TURN_BYTES: usize = 256 << 10;
-/// A round whose laps have less for a connection is over before hosts have drifted apart.
-const LEAST_PAIRED_BYTES: f64 = 16e3;
-const FEWEST_LAPS: u32 = 4;
-/// A message has nine bits for its sender's cycle in the schedule.
-pub(crate) const MOST_CYCLES: u32 = (1 << 9) - 1;
+/// A turn that is paid in credit. With longer ones, tables would leave the cache between one host's entries and the next one's.
+const SHORT_TURN_BYTES: usize = 256 << 10;
+/// Results leave only between laps. So a round has so many, unless many hosts would then send each other short messages.
+const FEWEST_LAPS: usize = 4;
 /// About what an encoded entry takes.
 const ENTRY_BYTES: f64 = 8.0;
 
@@ -33,6 +29,8 @@ pub(crate) struct Context {
     pub link: Option<LinkSpeed>,
     pub budget: Budget,
     pub is_gather: bool,
+    /// About how many entries the plan expects in all, after each host has merged its own. 0 if nothing is known.
+    entries: u64,
     /// See [`Workspace::follows_wide_round`](crate::Workspace::follows_wide_round).
     pub follows_wide_round: bool,
     /// The most ranks of other hosts whose credit one rank must have room for.
@@ -62,6 +60,7 @@ impl Context {
             link: None,
             budget: Budget::unplanned(&spec),
             is_gather: false,
+            entries: 0,
             follows_wide_round: false,
         })
     }
@@ -82,29 +81,59 @@ impl Context {
     /// Takes the plan's routes.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         (self.budget, self.routes) = Budget::planned(&self.settings, &self.spec, &self.routes.tiling, plan)?;
+        (self.is_planned, self.link, self.entries) = (true, plan.link, plan.entries);
         if !self.is_gather && plan.entries > 0 {
-            self.fit_turns(plan.entries);
+            self.fit_laps(plan.entries);
         }
-        (self.is_planned, self.link) = (true, plan.link);
         Ok(())
     }
 
-    /// Has each turn of a connection fill one message, in a round of so many entries. Results leave only between laps.
-    fn fit_turns(&mut self, entries: u64) {
-        let connections = self.topology().size() as f64 * self.peers as f64;
-        let sweep_bytes = ENTRY_BYTES * entries as f64 / connections / f64::from(self.sweeps());
-        let bytes = self.settings.job_config.credit_bytes(self.peers).min(TURN_BYTES) as f64;
-        let most = self.budget.band.min(self.sweeps().div_ceil(FEWEST_LAPS));
-        self.budget.lap = ((bytes / sweep_bytes) as u32).clamp(1, most);
-        // Where a whole pass makes about one message for each connection, the end of a lap would only cut those in two.
-        let pool_entries = (self.settings.job_config.pool_bytes(self.peers) / size_of::<Entry>()) as f64;
-        let has_passes = entries as f64 > 2.0 * pool_entries * self.topology().size() as f64;
-        if has_passes && ENTRY_BYTES * pool_entries < 1.5 * bytes * self.peers as f64 {
-            self.budget.lap = self.budget.band;
+    /// Cuts a round of so many entries into laps, in each of which a connection has one turn.
+    fn fit_laps(&mut self, entries: u64) {
+        let (job_config, sweeps, band) = (&self.settings.job_config, self.sweeps(), self.budget.band);
+        let entries = entries as f64 / self.topology().size() as f64;
+        let bytes = ENTRY_BYTES * entries / self.peers as f64;
+        let (turn_bytes, fewest) = match self.has_long_turns() {
+            true => (job_config.ask_bytes() as f64, (2.0 * bytes) as usize / job_config.ask_bytes()),
+            false => (self.credit_bytes().min(SHORT_TURN_BYTES) as f64, usize::MAX),
+        };
+        // With two laps open, a host that is one ahead need not wait for the last.
+        let longest = if band < sweeps && self.has_long_turns() { band.div_ceil(2) } else { band };
+        let filling = ((turn_bytes / bytes * f64::from(sweeps)) as u32).max(1);
+        let laps = sweeps.div_ceil(filling).max(fewest.clamp(1, FEWEST_LAPS) as u32);
+        // Where a whole pass makes about one turn for each connection, the end of a lap would only cut those in two.
+        let pool_entries = (job_config.staging_bytes() / size_of::<Entry>()) as f64;
+        let has_short_passes =
+            entries > 2.0 * pool_entries && ENTRY_BYTES * pool_entries < 1.5 * turn_bytes * self.peers as f64;
+        self.budget.lap = if has_short_passes { longest } else { sweeps.div_ceil(laps).min(longest) };
+    }
+
+    /// Whether a turn is one long message or two, which its receiver admits. So it is among many hosts whose links the plan has
+    /// found slow. Each of a few can have credit for long messages, and need not wait for an answer.
+    pub fn has_long_turns(&self) -> bool {
+        self.link == Some(LinkSpeed::Slow) && !self.is_gather && !self.topology().has_few_peers()
+    }
+
+    /// How much each peer may have sent in short messages, and not seen taken.
+    pub fn credit_bytes(&self) -> usize {
+        self.settings.job_config.credit_bytes(self.peers, self.has_long_turns())
+    }
+
+    /// How much of other hosts' records a merger gathers before it adds them. The last batch is added while the links are idle,
+    /// so it is a small part of the round.
+    pub fn batch_bytes(&self) -> usize {
+        const FEWEST_BATCHES: f64 = 8.0;
+        let bytes = ENTRY_BYTES * self.entries as f64 / self.topology().size() as f64 / FEWEST_BATCHES;
+        if self.has_long_turns() {
+            (self.settings.job_config.long_turn_bytes() / 2).min(bytes as usize)
+        } else {
+            0
         }
-        self.budget.turns = ((sweep_bytes / bytes) as u32).clamp(1, MOST_CYCLES / self.sweeps());
-        self.budget.is_paired = !self.topology().has_few_peers()
-            && sweep_bytes * f64::from(most) >= bytes.min(LEAST_PAIRED_BYTES);
+    }
+
+    /// The room for the long messages that a rank has admitted, from all its peers together.
+    pub fn admitted_bytes(&self) -> usize {
+        self.settings.job_config.long_turn_bytes() - self.batch_bytes()
     }
 
     /// The sweeps of the lap that holds `sweep`. A lap lies within one band.
@@ -184,6 +213,12 @@ impl Context {
     /// The ranks of this host, by local rank.
     pub fn neighbours(&self) -> &[Rank] {
         self.topology().members(self.host)
+    }
+
+    /// How many hosts after this one that of `rank` comes, in a circle.
+    pub fn hosts_on(&self, rank: Rank) -> u32 {
+        let hosts = self.topology().hosts() as u32;
+        (self.topology().host(rank).0 + hosts - self.host.0) % hosts
     }
 
     pub fn is_near(&self, rank: Rank) -> bool {

@@ -9,12 +9,11 @@
 //! Invariant: a source's spans are read in the order sent, so a count says which have come back.
 
 use super::context::Context;
-use super::message::{Extent, Handoff, Message, Span, Stage, take_record};
+use super::message::{Extent, Handoff, Message, Served, Span, Stage, take_record};
 use super::outbox::Outbox;
-use super::schedule::{self, Place};
 use crate::combine::{Accumulator, Entry};
 use bytes::{Buf, Bytes};
-use coscatter_base::{Host, Malformed, Rank};
+use coscatter_base::{Malformed, Rank};
 use coscatter_os::Region;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -24,14 +23,11 @@ use std::sync::Arc;
 /// The readers of a host may together be late with one in so many of a source's pages.
 const LATE_PAGES_RATIO: usize = 32;
 
-/// The order of buckets: by lap, and then by the schedule or from the next host on, so that each host is sending to a different one.
+/// The order of buckets: by lap, and then from the next host on, so that each host is sending to a different one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Turn {
     /// The first sweep of its lap.
     lap: u32,
-    /// Which of its connection's turns in that lap. A gather's has only one.
-    #[serde(skip)]
-    nth: u32,
     hosts_on: u32,
     pub sweep: u32,
     pub position: u64,
@@ -40,28 +36,12 @@ pub(crate) struct Turn {
 impl Turn {
     /// No bucket of the lap that begins with that sweep comes earlier.
     pub fn first_of(sweep: u32) -> Turn {
-        Turn { lap: sweep, nth: 0, sweep, hosts_on: 0, position: 0 }
+        Turn { lap: sweep, sweep, hosts_on: 0, position: 0 }
     }
 
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
-        let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
-        let hosts_on = match context.budget.is_paired {
-            true => schedule::pairing(context, Host(to)),
-            false => (to + hosts - context.host.0) % hosts,
-        };
         let sweep = context.routes.tiling.sweep(position);
-        // Each host begins with another merger, so that all of those have work at any time.
-        let (place, mergers) = context.topology().place_at_connection(merger);
-        let nth = (place + context.host.0) % mergers * context.budget.turns.min(mergers) / mergers;
-        Turn { lap: context.lap(sweep).start, nth, hosts_on, sweep, position }
-    }
-
-    /// Its place in the schedule, if the round has one. Its pass began with the sweep `first`, which may lie within its lap.
-    pub fn place(&self, context: &Context, first: u32, merger: Rank) -> Place {
-        // A turn that was read before the plan came has another order of hosts.
-        let pairing = schedule::pairing(context, context.topology().host(merger));
-        let cycle = (self.lap.max(first) * context.budget.turns + self.nth + 1) as u16;
-        if context.budget.is_paired { Place { cycle, pairing } } else { Place::default() }
+        Turn { lap: context.lap(sweep).start, hosts_on: context.hosts_on(merger), sweep, position }
     }
 }
 
@@ -84,6 +64,11 @@ struct Feed {
 impl Feed {
     fn until(&self) -> u32 {
         self.reading.map_or(0, |handoff| handoff.until)
+    }
+
+    /// How far its source had come with the list that is being read.
+    fn progress(&self) -> (u32, Served) {
+        self.reading.map_or_else(Default::default, |handoff| (handoff.until, handoff.served))
     }
 
     /// Whether its source has sent its last list, and so has no use for more pages or for more room.
@@ -207,18 +192,28 @@ impl Inbox {
         self.feeds.iter().map(|feed| feed.read_until).min().unwrap_or(0)
     }
 
-    /// The first turn before sweep `until`, or before `streamed_until` if its source has not closed its sweep. True in that case.
-    pub fn first(&self, until: u32, streamed_until: u32) -> Option<(Turn, bool)> {
-        if self.is_empty() {
-            return None;
-        }
-        let heads = self
-            .feeds
-            .iter()
-            .filter_map(|feed| feed.head.map(|(turn, _)| (turn, turn.sweep >= feed.until())));
-        heads
-            .filter(|&(turn, is_streamed)| turn.sweep < if is_streamed { streamed_until } else { until })
-            .min()
+    /// The first turn before sweep `until`.
+    pub fn first(&self, until: u32) -> Option<Turn> {
+        let heads = self.feeds.iter().take_while(|_| !self.is_empty()).filter_map(|feed| feed.head);
+        heads.map(|(turn, _)| turn).filter(|turn| turn.sweep < until).min()
+    }
+
+    /// The first turn to which the source that is furthest behind will add nothing, or any of that source's own. So one can always go on.
+    ///
+    /// True if it is *streamed*: its own source will add to its sweep. Then it need only lie before `streamed_until`.
+    pub fn first_whole(&self, streamed_until: u32) -> Option<(Turn, bool)> {
+        let last @ (until, served) =
+            self.feeds.iter().take_while(|_| !self.is_empty()).map(Feed::progress).min()?;
+        let is_served =
+            |turn: Turn| turn.sweep < until || (turn.sweep < served.until && turn.hosts_on < served.hosts);
+        let whole = |feed: &Feed| {
+            let ((turn, _), own @ (until, served)) = (feed.head?, feed.progress());
+            match turn.sweep >= until.max(served.until) {
+                true => (turn.sweep < streamed_until).then_some((turn, true)),
+                false => (own == last || is_served(turn)).then_some((turn, false)),
+            }
+        };
+        self.feeds.iter().filter_map(whole).min()
     }
 
     /// How many entries [`take`](Self::take) can give for `turn`, up to `most`.
@@ -319,7 +314,9 @@ impl Inboxes {
                 true => last.until < context.sweeps() && last.until <= handoff.until,
                 false => last.until == handoff.until,
             };
-            if handoff.until > context.sweeps() || !feed.latest.replace(handoff).is_none_or(follows) {
+            if handoff.until.max(handoff.served.until) > context.sweeps()
+                || !feed.latest.replace(handoff).is_none_or(follows)
+            {
                 return Err(Malformed("sweeps out of order"));
             } else if !spans.len().is_multiple_of(size_of::<Span>()) {
                 return Err(Malformed("a list ends inside a span"));
@@ -347,7 +344,7 @@ impl Inboxes {
         if self.0.each_mut().map(|inbox| std::mem::take(&mut inbox.has_read)) == [false; _] {
             return;
         }
-        let pool_entries = context.settings.job_config.pool_bytes(context.peers) / size_of::<Entry>();
+        let pool_entries = context.settings.job_config.staging_bytes() / size_of::<Entry>();
         let few = pool_entries / LATE_PAGES_RATIO / context.neighbours().len();
         for (local_rank, &source) in context.neighbours().iter().enumerate() {
             let can_wait = |stage: Stage| {

@@ -1,5 +1,6 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
+use super::admission::Ask;
 use super::counts::Counts;
 use super::credit::Grant;
 use crate::combine::Entry;
@@ -25,7 +26,10 @@ pub(crate) enum Message {
     Relay,
     /// Credit that can't wait for a message of entries, or the request for it.
     Credit(Grant),
-    /// To a merger of this host: records wait for room in its window.
+    /// Long messages of entries are ready for that far end. The answer says that it has room for them.
+    Ask(Ask),
+    Go,
+    /// To a merger of this host: records wait for room in its window, or an ask for a later sweep to open.
     Blocked,
     /// The answer: forwarded records of that cost have been merged, and the sweeps before `oldest` are finished.
     Merged {
@@ -69,7 +73,16 @@ pub(crate) struct Handoff {
     pub stage: Stage,
     /// With the list that `is_last` of its lot, the source has handed over all of the sweeps before this.
     pub until: u32,
+    pub served: Served,
     pub is_last: bool,
+}
+
+/// A source that takes the hosts in turn has also handed over what it has for so many, in the sweeps before `until`.
+/// Nothing but the merging of a host's entries depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Served {
+    pub hosts: u32,
+    pub until: u32,
 }
 
 /// Consecutive entries of one page, by their places in the pool.

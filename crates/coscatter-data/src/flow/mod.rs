@@ -1,6 +1,7 @@
 //! What the stages of a scatter and a gather share: their context, messages, queues, credit and counts.
 
 pub(crate) mod accumulators;
+pub(crate) mod admission;
 pub(crate) mod budget;
 pub(crate) mod cargo;
 pub(crate) mod conditions;
@@ -16,5 +17,5 @@ pub(crate) mod message;
 pub(crate) mod outbox;
 pub(crate) mod pace;
 pub(crate) mod pattern_version;
-pub(crate) mod schedule;
+mod stream;
 pub(crate) mod tally;

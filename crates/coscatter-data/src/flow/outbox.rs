@@ -1,19 +1,21 @@
 //! What an exchange has to send.
 //!
-//! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones.
+//! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones. Short
+//! messages of entries are paid in credit, and long ones wait to be admitted. A stream that must wait holds up no other.
 //!
 //! Invariant: a stream's records leave in the order in which they came.
 
+use super::admission::Admission;
 use super::conservation::Balance;
 use super::context::Context;
 use super::credit::{Credit, Grant, WAITING_RECORD_BYTES};
 use super::dictionary::Dictionary;
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
-use super::schedule::{self, Place, Schedule};
+use super::stream::{Permit, Stream, Waiting};
 use bytes::Bytes;
 use coscatter_base::codec::append;
-use coscatter_base::{Bug, Rank, Stats};
+use coscatter_base::{Bug, Malformed, Rank, Stats};
 use coscatter_channel::{Buffers, Lane, Payload};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -72,23 +74,8 @@ const FORWARDED: usize = 2;
 const ENTRIES: usize = 3;
 const ANSWERS: usize = 4;
 
-/// Streams by the places of their first messages, and then by a clock that ticks for each.
-type Queue = BinaryHeap<Reverse<(Place, u64, Rank, Kind)>>;
-
-struct Waiting {
-    message: Payload,
-    /// In credit.
-    cost: usize,
-    place: Place,
-}
-
-#[derive(Default)]
-struct Stream {
-    /// Only the last is still added to.
-    messages: VecDeque<Waiting>,
-    is_ready: bool,
-    is_waiting_for_more: bool,
-}
+/// Streams by the outbox's clock.
+type Queue = BinaryHeap<Reverse<(u64, Rank, Kind)>>;
 
 pub(crate) struct Outbox {
     me: Rank,
@@ -105,6 +92,8 @@ pub(crate) struct Outbox {
     waiting_for_more: Vec<(Rank, Kind)>,
     /// The connection whose turn it is at the aggregator.
     filling: Option<Rank>,
+    /// What that turn has had so far.
+    filled_bytes: usize,
     near: Vec<Rank>,
     /// By the queue of their kind.
     held_bytes: [usize; 5],
@@ -114,11 +103,11 @@ pub(crate) struct Outbox {
     /// See `Conditions`.
     pub near_unacked_bytes: usize,
     credit: Credit,
-    schedule: Schedule,
-    /// That of the entries which the aggregator is making.
-    pub place: Place,
-    /// Whether the source or the aggregator had work in the last turn of the engine, which another then follows.
-    pub is_being_fed: bool,
+    pub admission: Admission,
+    /// The most that one ask is for. 0 unless the round has long turns.
+    turn_bytes: usize,
+    /// The end of the lap whose entries the aggregator is making.
+    pub lap_end: u32,
     /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
     pub merged_for_neighbours: Vec<(Rank, usize)>,
     is_gather: bool,
@@ -134,7 +123,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(context: &Context, address: Vec<u8>, buffers: Buffers) -> Outbox {
         let is_planted = context.settings.has(Bug::NoCredit);
-        Outbox {
+        let mut outbox = Outbox {
             me: context.me(),
             address,
             buffers,
@@ -145,16 +134,17 @@ impl Outbox {
             clock: 0,
             waiting_for_more: Vec::new(),
             filling: None,
+            filled_bytes: 0,
             near: context.neighbours().to_vec(),
             held_bytes: [0; _],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.job_config.outbox_bytes() },
             is_full: false,
             result_limit_bytes: context.result_limit_bytes(),
             near_unacked_bytes: 0,
-            credit: Credit::new(context),
-            schedule: Schedule::default(),
-            place: Place::default(),
-            is_being_fed: false,
+            credit: Credit::default(),
+            admission: Admission::default(),
+            turn_bytes: 0,
+            lap_end: 0,
             merged_for_neighbours: Vec::new(),
             is_gather: context.is_gather,
             record_cost: match context.topology().ranks_a_connection() {
@@ -165,7 +155,15 @@ impl Outbox {
             balance: Balance::new(context.me()),
             dictionary: Dictionary::default(),
             stats: Stats::default(),
-        }
+        };
+        outbox.fit(context);
+        outbox
+    }
+
+    /// Takes the limits that the round has now.
+    pub fn fit(&mut self, context: &Context) {
+        self.credit.fit(context);
+        self.turn_bytes = if context.has_long_turns() { context.settings.job_config.ask_bytes() } else { 0 };
     }
 
     /// The start of a message.
@@ -190,10 +188,23 @@ impl Outbox {
         self.send_now(to, self.begin(message));
     }
 
+    /// The most that a message of entries may cost, if it is admitted. A turn may have two, so that the first can be merged and
+    /// acknowledged while the second is on its way.
+    fn long_cost(&self) -> usize {
+        self.credit.most_cost.max(self.turn_bytes / 2)
+    }
+
     /// The most in a record. It fits a message, and half of the window through which it may be forwarded.
     pub fn message_bytes(&self) -> usize {
-        (self.credit.most_cost.min(self.record_cost) - WAITING_RECORD_BYTES)
-            .min(self.link.most_message_bytes())
+        let most = self.link.most_message_bytes().max(self.turn_bytes / 8);
+        (self.long_cost().min(self.record_cost) - WAITING_RECORD_BYTES).min(most)
+    }
+
+    /// Whether the aggregator may begin a turn as long as the last. One that the outbox cut short would need two asks.
+    pub fn has_room_for_turn(&mut self, to: Rank) -> bool {
+        let room = self.limit_bytes.saturating_sub(self.filled_bytes.min(self.turn_bytes));
+        self.is_full |= self.filling != Some(to) && self.held_bytes[ENTRIES] > room;
+        !self.is_full
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
@@ -203,50 +214,78 @@ impl Outbox {
         most_bytes: usize,
         write: impl FnOnce(&mut Payload) -> T,
     ) -> T {
-        // On a slow link, a connection's turn is one message if its credit allows.
-        let is_turn = key.1 == Kind::Data && !self.link.is_fast;
-        let (start, limit) =
-            (self.start_bytes(key.1), if is_turn { self.credit.most_cost } else { self.message_bytes() });
-        let place = if is_turn { self.place } else { Place::default() };
-        let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
+        if key.1 == Kind::Data && self.filling != Some(key.0) {
+            let last = self.filling.replace(key.0).and_then(|last| self.streams.get_mut(&(last, Kind::Data)));
+            last.and_then(Stream::open).into_iter().for_each(|open| open.message.shrink_to_fit());
+            self.filled_bytes = 0;
+        }
         let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
-        let is_full = |Waiting { message: open, cost, place: begun }: &Waiting| {
-            (*begun != place && open.len() >= LEAST_MESSAGE_BYTES)
-                || open.len() - start + most_bytes > limit
-                || cost + most_bytes + surcharge > self.credit.most_cost
-        };
-        let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
-        let stream = self.streams.entry(key).or_default();
-        stream.messages.extend(fresh.map(|it| Waiting { message: it.into(), cost: 0, place }));
-        let Waiting { message, cost, .. } =
-            stream.messages.back_mut().expect("one is open or has just been begun");
+        let Waiting { message, cost, .. } = self.message_for(key, most_bytes, surcharge);
         let before = message.len();
-        if before + most_bytes > message.capacity() {
-            let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
-            larger.extend_from_slice(message);
-            *message = larger;
-        }
         let written = write(message);
-        debug_assert!(message.len() - before <= most_bytes);
-        *cost += message.len() - before + surcharge;
-        self.held_bytes[key.1.queue()] += message.len() - before;
+        let bytes = message.len() - before;
+        debug_assert!(bytes <= most_bytes);
+        *cost += bytes + surcharge;
+        self.held_bytes[key.1.queue()] += bytes;
+        self.filled_bytes += if key.1 == Kind::Data { bytes } else { 0 };
         self.is_full |= self.held_bytes[ENTRIES] >= self.limit_bytes;
-        self.filling = if key.1 == Kind::Data { Some(key.0) } else { self.filling };
-        let is_long = stream.messages[0].message.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
-        if is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1 {
-            self.offer(key);
-        }
         let stream = self.streams.entry(key).or_default();
-        if (key.1 == Kind::Data || !stream.is_ready)
+        let is_long = stream.messages[0].message.len() >= LEAST_MESSAGE_BYTES && key.1 != Kind::Data;
+        let is_due = is_long || key.1 == Kind::Forwarded || stream.messages.len() > 1;
+        if (key.1 == Kind::Data || !(is_due || stream.is_ready))
             && !std::mem::replace(&mut stream.is_waiting_for_more, true)
         {
             self.waiting_for_more.push(key);
+        }
+        if is_due {
+            self.offer(key);
         }
         // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
         if self.link.is_worth_sending(&self.backlog(ENTRIES)) {
             self.flush_but(self.filling);
         }
         written
+    }
+
+    /// The last message of a stream, or a new one, with room for a record of so many `bytes`, which costs `surcharge` more.
+    fn message_for(&mut self, key: (Rank, Kind), bytes: usize, surcharge: usize) -> &mut Waiting {
+        let (start, is_turn) = (self.start_bytes(key.1), key.1 == Kind::Data && !self.link.is_fast);
+        let lap_end = (key.1 == Kind::Data && self.turn_bytes > 0).then_some(self.lap_end);
+        let (short_cost, long_cost) = (self.credit.most_cost, self.long_cost());
+        let limit = if is_turn { long_cost } else { self.message_bytes() };
+        let has_room = |open: &Waiting| {
+            let (is_of_lap, cost) = (open.lap_end == lap_end, open.cost + bytes + surcharge);
+            (is_of_lap || open.message.len() < LEAST_MESSAGE_BYTES)
+                && open.message.len() - start + bytes <= limit
+                && cost <= if is_of_lap && lap_end.is_some() { long_cost } else { short_cost }
+        };
+        let open = self.streams.get_mut(&key).and_then(Stream::open);
+        if !open.is_some_and(|open| has_room(open) || (open.message.shrink_to_fit(), false).1) {
+            self.clock += 1;
+            let (message, begun) = (self.begin(&key.1.message()).into(), self.clock);
+            self.streams.entry(key).or_default().messages.push_back(Waiting {
+                message,
+                cost: 0,
+                lap_end,
+                begun,
+            });
+        }
+        let open =
+            self.streams.get_mut(&key).and_then(Stream::open).expect("one is open or has just been begun");
+        open.lap_end = open.lap_end.filter(|_| open.lap_end == lap_end);
+        let length = open.message.len();
+        if length + bytes > open.message.capacity() {
+            // Only the stream that is being filled has room for a long message, so that none is copied as it grows.
+            let wanted = if lap_end.is_some() && length + bytes > LEAST_MESSAGE_BYTES {
+                usize::MAX
+            } else {
+                2 * length
+            };
+            let mut larger = self.buffers.take((length + bytes).max(wanted.min(start + limit)));
+            larger.extend_from_slice(&open.message);
+            open.message = larger;
+        }
+        open
     }
 
     fn start_bytes(&self, kind: Kind) -> usize {
@@ -267,30 +306,35 @@ impl Outbox {
         self.waiting_for_more = waiting;
     }
 
-    /// Lists a stream as ready, if its credit covers its first message. If not, it asks for more.
+    /// Lists a stream as ready, if its first message may leave. If not, it asks for room or for credit.
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
-        let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
-        let Some(&Waiting { cost, place, .. }) = stream.messages.front() else { return };
-        if self.schedule.is_behind((place, to)) {
-            return;
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        let is_covered = coverage(&self.credit, key, self.link.is_fast);
+        let (ask, permit) = (stream.ask(&is_covered, self.turn_bytes), stream.permit(is_covered));
+        match permit.filter(|_| !stream.is_ready) {
+            None | Some(Permit::AwaitsGo) => {}
+            Some(Permit::AwaitsCredit) => {
+                self.stats.credit_stalls += 1;
+                self.credit.ask(to).inspect(|&grant| self.tell(to, &Message::Credit(grant)));
+            }
+            Some(Permit::Admitted | Permit::InCredit) => {
+                // Long turns keep their order, so that each host sends to a different one. Other streams take turns.
+                let Waiting { lap_end, begun, .. } = stream.messages[0];
+                (stream.is_ready, self.clock) = (true, self.clock + 1);
+                let entry = Reverse((if lap_end.is_some() { begun } else { self.clock }, to, kind));
+                self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push(entry);
+            }
         }
-        stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
-        if stream.is_ready {
-            self.clock += 1;
-            let entry = Reverse((place, self.clock, to, kind));
-            return self.ready[if self.near.contains(&to) { NEAR } else { kind.queue() }].push(entry);
-        }
-        self.stats.credit_stalls += 1;
-        if let Some(grant) = self.credit.ask(to) {
-            self.prompt.push_back((to, self.begin(&Message::Credit(grant)).into()));
+        if let Some(ask) = ask {
+            self.stats.credit_stalls += 1;
+            self.tell(to, &Message::Ask(ask));
         }
     }
 
-    /// Takes in all that a scatter's grant says.
-    pub fn take_grant(&mut self, context: &Context, from: Rank, grant: Grant) {
-        let pairing = schedule::pairing(context, context.topology().host(from));
-        self.schedule.hear((Place { cycle: grant.cycle(), pairing }, from));
-        self.take_credit(from, grant);
+    /// A receiver has room for what it was asked.
+    pub fn take_go(&mut self, from: Rank) -> Result<(), Malformed> {
+        let was_asked = self.streams.get_mut(&(from, Kind::Data)).is_some_and(Stream::admit);
+        was_asked.then(|| self.offer((from, Kind::Data))).ok_or(Malformed("an answer to no ask"))
     }
 
     pub fn take_credit(&mut self, from: Rank, grant: Grant) {
@@ -313,7 +357,7 @@ impl Outbox {
     pub fn give_credit(&mut self, to: Rank, cost: usize) {
         match !self.is_gather && self.near.contains(&to) {
             true => self.merged_for_neighbours.push((to, cost)),
-            false => self.credit.earn(to, cost),
+            false => self.credit.earn(to, self.admission.release(to, cost)),
         }
     }
 
@@ -354,7 +398,7 @@ impl Outbox {
         self.held_bytes[ENTRIES] + self.held_bytes[ANSWERS]
     }
 
-    /// The mergers whose credit is being waited for.
+    /// The receivers whose room is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
         let is_stalled = |it: &Stream| !it.is_ready && !it.is_waiting_for_more && !it.messages.is_empty();
         self.streams.iter().filter(move |(_, stream)| is_stalled(stream)).map(|((rank, _), _)| *rank)
@@ -373,19 +417,7 @@ impl Outbox {
             if !can_ride && let Some((to, grant)) = self.credit.answer() {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }
-            let next = self.ready[ENTRIES].peek().map(|&Reverse((place, ..))| place);
-            if let Some((place, to)) = self.schedule.answer(next.or(self.is_being_fed.then_some(self.place)))
-            {
-                let grant = self.credit.grant(to, false).in_cycle(place.cycle);
-                return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
-            }
-            let queue = self.ready[..open_queues].iter_mut().find(|queue| !queue.is_empty())?;
-            let &Reverse((place, _, to, kind)) = queue.peek()?;
-            let cost = || self.streams[&(to, kind)].messages[0].cost;
-            if place.cycle > 0 && !self.schedule.allows((place, to), cost(), self.link.window_bytes) {
-                return None;
-            }
-            queue.pop();
+            let Reverse((_, to, kind)) = self.ready[..open_queues].iter_mut().find_map(Queue::pop)?;
             if let Some(message) = self.take_first((to, kind)) {
                 return Some((to, Lane::Bulk, message));
             }
@@ -397,13 +429,14 @@ impl Outbox {
         let (start, is_fast) = (self.start_bytes(kind), self.link.is_fast);
         let stream = self.streams.get_mut(&key).expect("only streams are listed");
         stream.is_ready = false;
-        let is_covered = |it: &mut Waiting| !kind.needs_credit() || self.credit.covers(to, it.cost, is_fast);
-        let first = stream.messages.pop_front_if(is_covered).map(|Waiting { mut message, cost, place }| {
+        let permit = stream.permit(coverage(&self.credit, key, is_fast));
+        let permit = permit.filter(|it| matches!(it, Permit::Admitted | Permit::InCredit));
+        let first = permit.and_then(|_| stream.pop()).map(|Waiting { mut message, cost, .. }| {
             if kind.needs_credit() {
-                // A partner's entries cross these, and so can't bring their credit.
-                let has_more = !stream.messages.is_empty() || place.cycle > 0;
-                let Grant(grant) = self.credit.spend(to, (cost, has_more), is_fast).in_cycle(place.cycle);
-                self.schedule.send((place, to));
+                let Grant(grant) = match permit {
+                    Some(Permit::Admitted) => self.credit.grant(to, false),
+                    _ => self.credit.spend(to, (cost, !stream.messages.is_empty()), is_fast),
+                };
                 message[start - grant.len()..start].copy_from_slice(&grant);
             }
             self.held_bytes[kind.queue()] -= message.len() - start;
@@ -413,5 +446,13 @@ impl Outbox {
         });
         self.offer_if_long(key);
         first
+    }
+}
+
+/// Tells whether credit would pay for a message of a stream now. One that was made before a plan lowered the limit may be above it.
+fn coverage(credit: &Credit, (to, kind): (Rank, Kind), link_is_fast: bool) -> impl Fn(&Waiting) -> bool {
+    move |&Waiting { cost, lap_end, .. }| {
+        let is_short = cost <= credit.most_cost || lap_end.is_none() || credit.is_unlimited();
+        !kind.needs_credit() || (is_short && credit.covers(to, cost, link_is_fast))
     }
 }

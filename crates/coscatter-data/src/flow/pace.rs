@@ -22,8 +22,6 @@ pub(crate) struct Link {
     pub is_fast: bool,
     /// As of the last poll.
     pub is_full: bool,
-    /// See `Conditions`.
-    pub window_bytes: usize,
 }
 
 /// The entries that wait for the link.

@@ -37,7 +37,7 @@ pub(super) struct Part {
 impl Part {
     /// The same on all ranks. A request for so many slots takes at most a quarter of its credit.
     fn most_slots(context: &Context) -> u64 {
-        let credit_bytes = context.settings.job_config.credit_bytes(context.peers);
+        let credit_bytes = context.credit_bytes();
         1 << MOST_PART_SLOTS.min(2 * credit_bytes).min(context.routes.tiling.slots()).ilog2()
     }
 

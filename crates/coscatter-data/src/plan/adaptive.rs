@@ -110,7 +110,6 @@ fn level(
     let taken = excess / topology.size() as f64;
     let part = taken / smallest * SMALLEST_PIECE_OF_SHARE;
     let count = Phase::count(part);
-    let parts = count.max(Phase::count_for_pairs(part, taken, topology));
     let phase = |(nth, phase): (usize, Phase)| {
         let mut loads = Loads::new(summary, weights, &phase, topology);
         if topology.hosts() > 1 {
@@ -124,13 +123,13 @@ fn level(
         }
         Planner::new(loads, &whole, summary, &phase)
     };
-    let mut phases: Vec<Planner> = Phase::split(layout, sweep_cells, parts).enumerate().map(phase).collect();
+    let mut phases: Vec<Planner> = Phase::split(layout, sweep_cells, count).enumerate().map(phase).collect();
     accumulate(phases.iter_mut().map(|phase| &mut phase.links).collect(), &whole.links);
     accumulate(phases.iter_mut().map(|phase| &mut phase.ranks).collect(), &whole.ranks);
 
     // A piece that goes to the wrong taker is such a lump in a short phase that pieces must be finer there.
     let (mut dealer, mut moves) =
-        (Dealer::new(layout, sweep_cells, SMALLEST_PIECE.max(smallest / (parts as f64).sqrt())), Vec::new());
+        (Dealer::new(layout, sweep_cells, SMALLEST_PIECE.max(smallest / (count as f64).sqrt())), Vec::new());
     let (mut to_links, mut to_ranks) = (vec![0.0; whole.links.len()], vec![0.0; whole.ranks.len()]);
     for (nth, mut phase) in phases.into_iter().enumerate() {
         for (accounts, moved) in [(&mut phase.links, &to_links), (&mut phase.ranks, &to_ranks)] {

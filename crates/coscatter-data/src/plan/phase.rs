@@ -1,18 +1,12 @@
 //! A *phase* is some consecutive sweeps: a part of the round's time, and the same offsets of every block.
 
-use coscatter_base::{Layout, Topology};
+use coscatter_base::Layout;
 use std::ops::Range;
 
 /// A taker is dealt a range in each phase, and every rank must hold them all.
 const MOST_PHASES: u64 = 8;
 /// A link that runs ahead of the others by less than this part of its round's share is not worth a range.
 pub(super) const LEAST_LAG: f64 = 0.04;
-
-/// Many hosts trade in pairs, and a turn lasts as long as its longer message. So a taker's ranges should then be this part of its share.
-const PAIRED_LAG: f64 = 0.01;
-/// But each has at least so many entries, and a plan about so many of them at most. Larger jobs mix several takers behind a link.
-const LEAST_PAIRED_ENTRIES: f64 = 16e3;
-const MOST_PAIRED_RANGES: usize = 8192;
 
 #[derive(Clone, Debug)]
 pub(super) struct Phase<'a> {
@@ -24,13 +18,6 @@ impl<'a> Phase<'a> {
     /// How many phases a round needs in which this part of the entries move.
     pub fn count(moved_part: f64) -> u64 {
         ((moved_part / LEAST_LAG) as u64).clamp(1, MOST_PHASES)
-    }
-
-    /// How many it should have at least, if each rank takes so many entries, which are this part of its share.
-    pub fn count_for_pairs(moved_part: f64, entries: f64, topology: &Topology) -> u64 {
-        let most = (MOST_PAIRED_RANGES / topology.size()) as u64;
-        let count = (moved_part / PAIRED_LAG).min(entries / LEAST_PAIRED_ENTRIES) as u64;
-        if topology.has_few_peers() || most < MOST_PHASES { 1 } else { count.min(most).min(4 * MOST_PHASES) }
     }
 
     /// The whole round.

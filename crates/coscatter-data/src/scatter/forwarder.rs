@@ -4,7 +4,7 @@
 //! holds back its senders. Records of many hosts share that window, and those of a host that is ahead may have to wait at the merger.
 //!
 //! Invariant: such records take at most half of a window. So there is always room for those that the merger takes at once:
-//! what its oldest lap lacks, and streamed ones of its band.
+//! what its oldest lap lacks, and urgent ones of its band.
 
 use crate::flow::context::Context;
 use crate::flow::credit::WAITING_RECORD_BYTES;
@@ -21,7 +21,7 @@ type Waiting = (Bytes, Option<Rank>);
 /// The windows between this rank and one of its host.
 #[derive(Default)]
 struct Neighbour {
-    /// For its merger, by whether they are streamed and by sweep.
+    /// For its merger, by whether they are urgent and by sweep.
     waiting: BTreeMap<(bool, u32), VecDeque<Waiting>>,
     owed: usize,
     /// Its merger's oldest open sweep.
@@ -34,15 +34,21 @@ struct Neighbour {
 }
 
 impl Neighbour {
+    fn ask(&mut self, outbox: &mut Outbox, merger: Rank) {
+        if !std::mem::replace(&mut self.has_asked, true) {
+            outbox.tell(merger, &Message::Blocked);
+        }
+    }
+
     /// Sends a record if the window has room for it, and says whether it had.
     fn offer(
         &mut self,
         (context, outbox): (&Context, &mut Outbox),
-        (merger, (is_streamed, sweep)): (Rank, (bool, u32)),
+        (merger, (is_urgent, sweep)): (Rank, (bool, u32)),
         (record, creditor): (&[u8], Option<Rank>),
     ) -> bool {
         let (cost, window) = (record.len() + WAITING_RECORD_BYTES, context.forwarding_bytes());
-        let until = if is_streamed {
+        let until = if is_urgent {
             self.oldest.saturating_add(context.budget.band)
         } else {
             context.lap(self.oldest).end
@@ -98,7 +104,8 @@ impl Forwarder {
         (header, merger): (Header, Rank),
         (record, creditor): (&[u8], Option<Rank>),
     ) {
-        let queue = (header.is_streamed, context.routes.tiling.sweep(header.position));
+        let queue =
+            (header.is_streamed || context.has_long_turns(), context.routes.tiling.sweep(header.position));
         let neighbour = self.neighbours.entry(merger).or_default();
         if !(neighbour.waiting.is_empty()
             && neighbour.offer((context, outbox), (merger, queue), (record, creditor)))
@@ -122,11 +129,6 @@ impl Forwarder {
     /// A rank of this host has records for this one's merger that its window has no room for.
     pub fn asked(&mut self, from: Rank) {
         self.neighbours.entry(from).or_default().is_asked = true;
-    }
-
-    /// Whether any such rank still waits for its answer.
-    pub fn is_asked(&self) -> bool {
-        self.neighbours.values().any(|it| it.is_asked)
     }
 
     /// The answer of a merger of this host.
@@ -158,12 +160,29 @@ impl Forwarder {
                 }
                 !records.is_empty()
             });
-            if !waiting.is_empty() && !std::mem::replace(&mut neighbour.has_asked, true) {
-                outbox.tell(merger, &Message::Blocked);
+            if !waiting.is_empty() {
+                neighbour.ask(outbox, merger);
             }
             neighbour.waiting = waiting;
         }
         Ok(relays || self.waiting_bytes < before)
+    }
+
+    /// Admits the long messages that there is room for, and whose sweeps are open at all mergers of this host.
+    /// That of this rank has finished those before `oldest`.
+    pub fn admit(&mut self, context: &Context, outbox: &mut Outbox, mut oldest: u32) {
+        let Some(wanted) = outbox.admission.wanted_until().filter(|_| context.is_planned) else { return };
+        let others = context.neighbours().iter().filter(|&&rank| rank != context.me());
+        for &merger in others.take_while(|_| wanted > context.budget.band) {
+            let neighbour = self.neighbours.entry(merger).or_default();
+            oldest = oldest.min(neighbour.oldest);
+            if neighbour.oldest + context.budget.band < wanted {
+                neighbour.ask(outbox, merger);
+            }
+        }
+        while let Some(sender) = outbox.admission.admit(context, oldest + context.budget.band) {
+            outbox.tell(sender, &Message::Go);
+        }
     }
 
     /// Opens the windows of those who forward to this rank, whose merger has finished the sweeps before `oldest`.

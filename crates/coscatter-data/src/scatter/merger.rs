@@ -4,8 +4,8 @@
 //! memory for their tables: pages that a source needs back, streamed records, and encoded ones, whose link is slow. Were
 //! those to wait, a source or a link would stand idle until the slowest host of all had caught up.
 //!
-//! Records that a gateway has forwarded hold no credit of a link's. On a slow one they gather until a gateway needs the room, since
-//! a table leaves the cache between two records, and each of those alone would fetch a third of it.
+//! The records of long turns gather into a *batch*, which is added tile by tile. A table leaves the cache between two hosts' records,
+//! and each of those alone would fetch a third of it. A batch has room of its own, so its records hold up no sender.
 //!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
@@ -26,7 +26,6 @@ use crate::flow::tally::{Step, Tally};
 use crate::plan::Bucket;
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
-use coscatter_channel::Buffers;
 use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
@@ -48,9 +47,18 @@ struct Delivery {
     bucket: Bucket,
     header: Header,
     data: Bytes,
-    /// What it takes here, and the aggregator that gets so much credit for it, unless it was relayed.
+    /// What it takes here, and whose room that is.
     bytes: usize,
-    creditor: Option<Rank>,
+    room: Room,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    /// That of the rank which it came from, who gets it back.
+    Sender(Rank),
+    /// It came through a relay, and its source has kept to a share.
+    Share,
+    Batch,
 }
 
 const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
@@ -119,8 +127,9 @@ pub(super) struct Merger {
     pub run: Run,
     decoded: Run,
     held_bytes: usize,
-    /// The part of that in `waiting`.
+    /// The part of that in `waiting`, and the part of that in the batch.
     waiting_bytes: usize,
+    batch_bytes: usize,
     /// Whether it must add what it can of those, and not let more gather.
     pub is_due: bool,
 }
@@ -199,7 +208,8 @@ impl Open {
 
 /// Whether a record is urgent, and its sweep.
 fn queue_of(context: &Context, header: &Header) -> (bool, u32) {
-    let is_urgent = header.is_streamed || matches!(header.form, Form::Run | Form::TaggedRun);
+    let is_encoded = matches!(header.form, Form::Run | Form::TaggedRun);
+    let is_urgent = header.is_streamed || is_encoded || context.has_long_turns();
     (is_urgent, context.routes.tiling.sweep(header.position))
 }
 
@@ -217,47 +227,52 @@ impl Merger {
             .ok_or(Malformed("entries for a finished sweep, or for another merger"))
     }
 
-    /// Takes records from another host.
+    /// Takes records from another host. They come in the room of their `sender`, unless they were relayed.
     pub fn received(
         &mut self,
         context: &Context,
-        (tally, buffers): (&mut Tally, &Buffers),
-        creditor: Option<Rank>,
+        (tally, outbox): (&mut Tally, &mut Outbox),
+        sender: Option<Rank>,
         mut records: Bytes,
     ) -> Result<(), Malformed> {
-        // A slice keeps its whole message, long after the credit for the rest has gone back. So only records that wait
-        // in one queue, and are nearly all of their message, stay in it.
         let (whole, mut rest, mut queues) = (records.len(), records.clone(), BTreeMap::<_, usize>::new());
+        let mut cost = whole;
         while !rest.is_empty() {
             let (header, _, bytes) = take_record::<Header>(&mut rest)?;
             *queues.entry(queue_of(context, &header)).or_default() += bytes;
+            cost += WAITING_RECORD_BYTES;
         }
+        let Some((&last @ (_, last_sweep), _)) = queues.last_key_value() else { return Ok(()) };
+        let is_batched = !self.is_due
+            && self.batch_bytes + cost <= context.batch_bytes()
+            && last_sweep < self.oldest + context.budget.band;
+        let room = if is_batched { Room::Batch } else { sender.map_or(Room::Share, Room::Sender) };
         while !records.is_empty() {
             let (header, mut data, bytes) = take_record::<Header>(&mut records)?;
-            let queue = queue_of(context, &header);
-            if queues[&queue] < whole - whole / 16 {
-                let mut copy = buffers.take(data.len());
-                copy.extend_from_slice(&data);
-                data = copy.freeze();
-            }
-            let ((bucket, sweep), bytes) =
-                (self.bucket(context, header.position)?, bytes + WAITING_RECORD_BYTES);
+            let ((bucket, sweep), queue) =
+                (self.bucket(context, header.position)?, queue_of(context, &header));
             if matches!(header.form, Form::Raw) {
                 entries(&data)?;
             }
-            self.held_bytes += bytes;
-            self.waiting_bytes += bytes;
-            self.is_due |= !creditor.is_some_and(|it| context.is_near(it) && context.is_planned)
-                || self.waiting_bytes > context.forwarding_bytes();
-            self.waiting.entry(queue).or_default().push_back(Delivery {
-                bucket,
-                header,
-                data,
-                bytes,
-                creditor,
-            });
+            // A slice keeps its whole message. So a sender's room goes back only for copies, or for nearly all of a message at once.
+            if !is_batched && queues[&queue] < whole - whole / 16 {
+                let mut copy = outbox.buffers.take(data.len());
+                copy.extend_from_slice(&data);
+                data = copy.freeze();
+            }
+            let bytes = if is_batched { 0 } else { bytes + WAITING_RECORD_BYTES };
+            self.waiting.entry(queue).or_default().push_back(Delivery { bucket, header, data, bytes, room });
             tally.receive(Step::Sweep(sweep), header.counted);
         }
+        if is_batched {
+            // The batch has room again when the last record of a message is added.
+            self.waiting.get_mut(&last).and_then(VecDeque::back_mut).expect("it has just come").bytes = cost;
+            self.batch_bytes += cost;
+            sender.inspect(|&sender| outbox.give_credit(sender, cost));
+        }
+        self.is_due |= !is_batched;
+        self.held_bytes += cost;
+        self.waiting_bytes += cost;
         Ok(())
     }
 
@@ -323,11 +338,11 @@ impl Merger {
         let mut effort = 0;
         while effort < 2 * QUANTUM && !self.is_done(context) && !tools.spill.is_busy() {
             let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
-            let remote_end = if may_lead { band } else { next };
             let has_oldest_sweep = self.has_oldest_sweep(context, tally, inbox)?;
-            self.is_due |= has_oldest_sweep;
+            let oldest_end = if self.is_due || has_oldest_sweep { next } else { 0 };
+            let remote_end = if self.is_due && may_lead { band } else { oldest_end };
             effort += 64
-                + if let Some(effort) = self.add_first(context, inbox, tools, [next; 2])? {
+                + if let Some(effort) = self.add_first(context, inbox, tools, [next, oldest_end])? {
                     effort
                 } else if has_oldest_sweep && tools.outbox.has_room_for_results() {
                     self.finish(context, tools)?
@@ -356,10 +371,10 @@ impl Merger {
     ) -> Result<Option<usize>, ExchangeError> {
         let due = [(false, 0)..(false, context.lap(self.oldest).end), (true, 0)..(true, remote_end)];
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
-        let remote = remote.filter(|_| self.is_due);
+        let remote = remote.filter(|_| remote_end > 0);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
-        if let Some((turn @ Turn { position, .. }, _)) = inbox.first(local_end, local_end) {
+        if let Some(turn @ Turn { position, .. }) = inbox.first(local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
             while effort < QUANTUM
                 && !tools.spill.is_busy()
@@ -373,7 +388,7 @@ impl Merger {
         let Some(btree_map::Entry::Occupied(mut first)) = remote.map(|key| self.waiting.entry(key)) else {
             return Ok(None);
         };
-        let Delivery { bucket, header, data, bytes, creditor } =
+        let Delivery { bucket, header, data, bytes, room } =
             first.get_mut().pop_front().expect("no empty queue is kept");
         if first.get().is_empty() {
             first.remove();
@@ -404,7 +419,11 @@ impl Merger {
         (self.decoded, self.entries) = (run, decoded);
         self.held_bytes -= bytes;
         self.waiting_bytes -= bytes;
-        creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
+        match room {
+            Room::Sender(sender) => tools.outbox.give_credit(sender, bytes),
+            Room::Batch => self.batch_bytes -= bytes,
+            Room::Share => {}
+        }
         Ok(Some(effort))
     }
 
@@ -629,6 +648,16 @@ impl Merger {
     #[cfg(test)]
     pub fn waiting_deliveries(&self) -> usize {
         self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    #[cfg(test)]
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    #[cfg(test)]
+    pub fn batch_bytes(&self) -> usize {
+        self.batch_bytes
     }
 
     #[cfg(test)]

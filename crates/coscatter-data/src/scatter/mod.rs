@@ -3,7 +3,7 @@
 //! A *source* partitions its writes by tile into shared pages. An *aggregator* gathers its host's entries for a
 //! bucket and sends them to the bucket's *merger*, which rounds each value once and hands it to its *owner*. The
 //! *tally* tells each merger how much to expect. Every rank runs all stages at once, a quantum at a time, and each
-//! is held back by the next: by pages that are not yet returned, or by credit. So memory depends on neither the skew
+//! is held back by the next: by pages that are not yet returned, or by its receiver's room. So memory depends on neither the skew
 //! nor the input's size.
 //!
 //! An exchange begins before there is a plan, on the guess that it will move nothing. If it does move something,
@@ -192,6 +192,7 @@ impl Exchange {
             self.owner.reroute(&self.context, &mut self.routed.outbox);
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
+        self.routed.outbox.fit(&self.context);
         // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
         self.routed.tally.work(&self.context, &mut self.routed.outbox, (self.source.is_early, false))?;
         Ok(())
@@ -234,23 +235,25 @@ impl Exchange {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
             ((Message::Data(grant), data), false) => {
-                outbox.take_grant(context, from, grant);
+                outbox.take_credit(from, grant);
                 let own = forwarder.deliver((context, outbox), (Some(from), data))?;
-                merger.received(context, (tally, &outbox.buffers), Some(from), own)?
+                merger.received(context, (tally, outbox), Some(from), own)?
             }
             ((Message::Forwarded, data), false) => {
                 let own = forwarder.deliver((context, outbox), (None, data))?;
-                merger.received(context, (tally, &outbox.buffers), None, own)?
+                merger.received(context, (tally, outbox), None, own)?
             }
             ((Message::Forwarded, data), true) => {
-                merger.received(context, (tally, &outbox.buffers), Some(from), data)?
+                merger.received(context, (tally, outbox), Some(from), data)?
             }
             ((Message::Blocked, _), true) => forwarder.asked(from),
             ((Message::Merged { bytes, oldest }, _), true) => {
                 forwarder.merged(from, bytes, oldest.min(context.sweeps()))
             }
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
-            ((Message::Credit(grant), _), false) => outbox.take_grant(context, from, grant),
+            ((Message::Credit(grant), _), false) => outbox.take_credit(from, grant),
+            ((Message::Ask(ask), _), false) => outbox.admission.hear(context, from, ask)?,
+            ((Message::Go, _), false) => outbox.take_go(from)?,
             ((Message::Results, data), _) => self.owner.received(context, outbox, (from, data))?,
             ((Message::Sent { until, counts }, _), _) => {
                 tally.hear((context, outbox), from, Counts::plain(Level::Outbound, until, counts))?
@@ -273,7 +276,6 @@ impl Exchange {
         workspace.accumulators.prefault(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
-        outbox.link.window_bytes = conditions.window_bytes;
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
@@ -283,7 +285,6 @@ impl Exchange {
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
         has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
-        outbox.is_being_fed = has_fed_link;
         worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
         let may_lead = !has_fed_link || outbox.link.is_fast;
@@ -299,12 +300,13 @@ impl Exchange {
         // Without a plan a round is a chain of messages, and merging fills the wait once this host's have left.
         let has_time = self.source.is_early && !worked && inboxes[Stage::Merger].has_heard_all();
         if (context.is_planned || has_time) && !self.source.has_own_tables() {
-            merger.is_due |= outbox.link.is_fast || forwarder.is_asked();
+            merger.is_due |= outbox.link.is_fast;
             let tools =
                 &mut Tools { outbox, accumulators, owner: &mut self.owner, spill: &mut workspace.spill };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
         forwarder.answer(context, outbox, merger.oldest());
+        forwarder.admit(context, outbox, merger.oldest());
         worked |= self.owner.settle(context, tally)?;
         if is_paused || !outbox.has_room_for_results() {
             outbox.flush();
@@ -371,7 +373,7 @@ impl Exchange {
         self.routed.aggregator.is_awaited(&self.routed.inboxes) || self.routed.forwarder.bytes() > 0
     }
 
-    /// The ranks whose credit is being waited for.
+    /// The ranks whose room is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
         self.routed.outbox.debtors().chain(self.routed.forwarder.debtors())
     }

@@ -6,7 +6,7 @@
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
 use super::checksum::Checksum;
-use super::filter::filter;
+use super::filter::{Grains, filter};
 use super::sieve::Sieve;
 use crate::combine::Element;
 use crate::plan::{Exponents, Lane, Sampler, Tiling};
@@ -27,7 +27,7 @@ pub(super) struct Observer {
     pub exponents: Option<Exponents>,
 }
 
-/// Those who see every write of a pass, whatever its window.
+/// Those who see every write of a pass, whatever its window, and what narrows that further.
 #[derive(Default)]
 pub(super) struct Onlookers<'a, 'b> {
     pub checksum: Option<&'a mut Checksum>,
@@ -36,6 +36,8 @@ pub(super) struct Onlookers<'a, 'b> {
     pub outliers: Option<(Exponents, &'a mut usize)>,
     /// A gather has one, and its words are places in the output.
     pub sieve: Option<&'a mut Sieve<'b>>,
+    /// Those of a [rotation's](super::rotation) window.
+    pub grains: Option<&'a Grains>,
 }
 
 /// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
@@ -75,7 +77,7 @@ impl Batch {
         &mut self,
         (writes, first): (&Writes, usize),
         (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
-        Onlookers { checksum, observer, outliers, sieve }: &mut Onlookers,
+        Onlookers { checksum, observer, outliers, sieve, grains }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
         let mut end = tiling.layout().count(writes.cells);
@@ -88,7 +90,8 @@ impl Batch {
         }
         #[cfg(target_arch = "x86_64")]
         if let Some(window) = window.filter(|_| size_of::<L>() == 4 && observer.is_none() && sieve.is_none())
-            && let Some(count) = self.read_window((writes, first), (tiling, window), checksum.as_deref_mut())
+            && let Some(count) =
+                self.read_window((writes, first), (tiling, window, *grains), checksum.as_deref_mut())
         {
             return self.count_outliers(outliers).map(|()| count);
         }
@@ -100,6 +103,7 @@ impl Batch {
         if let Some(Observer { sampler: Some(sampler), .. }) = observer {
             sampler.add_all(cells);
         }
+        grains.inspect(|grains| grains.exclude_others(cells, positions));
         let (all, mut window) = (0..L::truncate(u64::MAX).into(), window);
         if let Some(sieve) = sieve
             && sieve.take(first, cells, positions)
@@ -186,7 +190,7 @@ impl Batch {
     fn read_window(
         &mut self,
         (writes, first): (&Writes, usize),
-        (tiling, window): (&Tiling, &Range<u64>),
+        (tiling, window, grains): (&Tiling, &Range<u64>, Option<&Grains>),
         checksum: Option<&mut Checksum>,
     ) -> Option<usize> {
         let begins_group = checksum.as_ref().is_none_or(|it| it.rest_of_group() == 0);
@@ -194,7 +198,7 @@ impl Batch {
         let some = first..tiling.layout().count(writes.cells).min(first + 32 * BATCH);
         let to = (&mut cast_slice_mut(&mut self.cells)[..3 * BATCH], cast_slice_mut(&mut self.places));
         let offsets = [window.start, window.end].map(|position| position / tiling.layout().ranks() as u64);
-        let (count, kept) = flat.read_window((some, offsets), checksum, to);
+        let (count, kept) = flat.read_window((some, offsets, grains), checksum, to);
         // Copies of the first cell leave the vector loops no remainders.
         let (cells, padded) = (cast_slice_mut::<_, u32>(&mut self.cells), kept.next_multiple_of(32));
         let (any, positions) = (cells[0], &mut cast_slice_mut(&mut self.positions)[..padded]);

@@ -6,7 +6,7 @@
 
 use super::pool::{Pool, SPANS_AHEAD};
 use crate::flow::context::Context;
-use crate::flow::message::{Extent, Handoff, Message, Span, Stage, begin_record};
+use crate::flow::message::{Extent, Handoff, Message, Served, Span, Stage, begin_record};
 use crate::flow::outbox::Outbox;
 use coscatter_base::{Bug, Malformed};
 use std::collections::VecDeque;
@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 /// The spans in one list, so that a message passes a ring in one piece.
 const MOST_SPANS: usize = 4096;
 
-/// The spans of a lot that have not been sent, with the sweep before which that lot closes all.
-type Unsent = (VecDeque<Span>, u32);
+/// The spans of a lot that have not been sent, with how far the source has come with that lot.
+type Unsent = (VecDeque<Span>, u32, Served);
 
 #[derive(Default)]
 struct Queue {
@@ -36,9 +36,9 @@ impl Lender {
         &mut self,
         (context, outbox): (&Context, &mut Outbox),
         local_rank: usize,
-        (lists, until): ([Vec<Span>; Stage::ALL.len()], u32),
+        (lists, until, served): ([Vec<Span>; Stage::ALL.len()], u32, Served),
     ) {
-        self.send(context, outbox, local_rank, lists.map(|spans| Some((spans.into(), until))));
+        self.send(context, outbox, local_rank, lists.map(|spans| Some((spans.into(), until, served))));
     }
 
     /// The reader in `local_rank` has read so many more spans for each stage. The `pool` gets their entries back, if it wants them.
@@ -77,13 +77,16 @@ impl Lender {
         loop {
             let mut message = None;
             for ((queue, new), stage) in self.0[local_rank].iter_mut().zip(&mut new).zip(Stage::ALL) {
-                let Some((spans, until)) = queue.unsent.front_mut().or(new.as_mut()) else { continue };
+                let Some((spans, until, served)) = queue.unsent.front_mut().or(new.as_mut()) else {
+                    continue;
+                };
                 let count = spans.len().min(window - queue.sent.len()).min(MOST_SPANS);
                 // Waiting for half of the window keeps the lists long.
                 if count < spans.len().min(window / 2).min(MOST_SPANS) {
                     continue;
                 }
-                let handoff = Handoff { stage, until: *until, is_last: count == spans.len() };
+                let handoff =
+                    Handoff { stage, until: *until, served: *served, is_last: count == spans.len() };
                 let out = message.get_or_insert_with(|| outbox.begin(&Message::Handoff));
                 begin_record(out, &handoff, count * size_of::<Span>());
                 out.reserve(count * size_of::<Span>());

@@ -21,6 +21,7 @@ mod pool;
 mod radix;
 mod refiner;
 mod replay;
+mod rotation;
 mod scan;
 mod sieve;
 mod stager;
@@ -153,7 +154,7 @@ impl Source {
         let round = if input.is_read_once() { forecast::ROUND } else { round };
         let expected = input.expected_values();
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
-        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
+        let pool_bytes = job_config.staging_bytes().min(region.bytes());
         let room = Room::new(context, if region.may_free_pages() { pool_bytes } else { 0 });
         let picked =
             pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
@@ -514,8 +515,9 @@ impl Source {
                 self.pool.lend(span.extent);
             }
         }
+        let served = self.partitioner.passes().map(Passes::served).unwrap_or_default();
         for (local_rank, lists) in lists.into_iter().enumerate() {
-            self.lender.lend((context, outbox), local_rank, (lists, lot.staged.until));
+            self.lender.lend((context, outbox), local_rank, (lists, lot.staged.until, served));
         }
     }
 

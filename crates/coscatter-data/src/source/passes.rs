@@ -4,7 +4,8 @@
 //! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
 //! up its pages in lots as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
 //! A fast link gains nothing from merged entries, so there it streams whenever that takes fewer readings.
-//! A slow one is idle until the first pass ends, so there that has a narrow window.
+//! A slow one is idle until the first pass ends, so there that has a narrow window. Among many hosts, several passes share
+//! the sweeps of a lap, and each takes some hosts of a [`Rotation`].
 //!
 //! Only the first reading counts writes that are made on demand. So that pass takes all sweeps until it overflows.
 //! If they can be read only once, it then streams, and the plan makes all sweeps one band.
@@ -17,11 +18,12 @@ use super::input::{Batch, Observer, Onlookers};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::{self, Refiner};
+use super::rotation::{self, Rotation};
 use super::scan;
 use super::sieve::Sieve;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
-use crate::flow::message::Span;
+use crate::flow::message::{Served, Span};
 use crate::plan::{Exponents, Lane};
 use coscatter_base::{BadInput, Input, Next, Stats, Writes};
 use coscatter_os::cpu::with_simd;
@@ -31,6 +33,8 @@ use std::ops::Range;
 const MOST_POOLS: usize = 6;
 /// A slow link takes longer for such a part of a window than the next pass does for a whole one.
 const FIRST_WINDOWS_A_WINDOW: u32 = 4;
+/// The partitions of a rotation that lie outside its window have no buffer and no pages, so it can span so many of the widest.
+const UNBUFFERED_WIDTHS: u32 = 4;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
@@ -94,6 +98,7 @@ pub(super) struct Passes {
     /// What a [`scan`] has found of the values.
     pub scanned: Option<Exponents>,
     pass: Option<Pass>,
+    rotation: Option<Rotation>,
     until: u32,
     count: u64,
     /// That of the first pass, with its count. Were a later one to read anything else, writes would be doubled or dropped.
@@ -151,6 +156,7 @@ impl Passes {
             supply,
             scanned: None,
             pass,
+            rotation: None,
             until: 0,
             count: 0,
             checksum: None,
@@ -159,35 +165,54 @@ impl Passes {
     }
 
     /// None if it must wait for the plan. While it `is_observed`, there can be none before it gives up pages.
-    fn begin(&mut self, context: &Context, overlaps: bool, is_observed: bool) -> Option<Pass> {
+    fn begin(
+        &mut self,
+        (context, writes): (&Context, &Writes),
+        overlaps: bool,
+        is_observed: bool,
+    ) -> Result<Option<Pass>, BadInput> {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
         // Coarse partitions take twice the passes, which cost less than the bytes that streaming would add.
         let most = (MOST_POOLS * self.capacity) << u32::from(self.radix.is_coarse());
         let (is_long, is_once) = (self.written > most, self.supply == Supply::Once);
         let passes = self.left.div_ceil(self.capacity.max(1)).clamp(1, u32::MAX as usize) as u32;
         let may_stream = !is_observed && (is_long || (!overlaps && passes > 1));
-        if may_stream && !context.is_planned {
-            return None;
+        let may_rotate = overlaps
+            && !(is_observed || is_long || context.is_gather || self.radix.is_coarse())
+            && self.supply == Supply::Arrays
+            && context.peers >= rotation::FEWEST_PEERS;
+        if (may_stream || may_rotate) && !context.is_planned {
+            return Ok(None);
         }
         let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
         let (streams, even) = (may_stream && (is_long || bands < passes), sweeps_left.div_ceil(passes));
         // Where cells must repeat, a narrow window merges to too little to keep the link busy during the next pass.
         let is_sparse = (self.written / context.spec.components as usize) as u64
             <= context.routes.tiling.layout().cells();
+        let narrowing = if overlaps && self.count == 0 && is_sparse { FIRST_WINDOWS_A_WINDOW } else { 1 };
+        let lap = start..context.lap(start).end.min(start + UNBUFFERED_WIDTHS * self.widest);
+        if may_rotate && self.rotation.is_none() && lap.len() as u64 * u64::from(passes) > sweeps_left.into()
+        {
+            let first = if narrowing > 1 { self.capacity / narrowing as usize } else { 0 };
+            let fewest = lap.len().div_ceil(self.widest as usize);
+            self.rotation = Rotation::new(context, (writes, lap), [first, self.capacity], fewest)?;
+        }
         let width = match is_observed {
             true if self.supply != Supply::Arrays => sweeps_left,
             true if is_long => 0,
             false if streams => context.band_end(start) - start,
-            false if overlaps && self.count == 0 && is_sparse => even.div_ceil(FIRST_WINDOWS_A_WINDOW),
-            _ => even,
+            false => even.div_ceil(narrowing),
+            true => even,
         };
-        let window = start..start + width.min(self.widest);
+        let window =
+            self.rotation.as_ref().map_or(start..start + width.min(self.widest), |it| it.sweeps.clone());
+        let streams = streams && self.rotation.is_none();
         self.radix.begin(&window, |tile| context.reader(tile));
         self.count += 1;
-        let is_whole = self.count == 1 && window.end == context.sweeps();
+        let is_whole = self.count == 1 && window.end == context.sweeps() && self.rotation.is_none();
         debug_assert!(is_whole || !is_once, "an input that is read once has a partition for each sweep");
         let is_only = self.supply == Supply::Arrays && is_whole && (streams || !self.exceeds_pool());
-        Some(Pass {
+        Ok(Some(Pass {
             window,
             streams: streams || is_once,
             earlier: 0,
@@ -199,7 +224,12 @@ impl Passes {
             has_ended: false,
             checksum: (!is_only && !is_once).then(Checksum::default),
             outliers_left: scan::most_outliers(context),
-        })
+        }))
+    }
+
+    /// How far the lots have come within the sweeps that they have left open.
+    pub fn served(&self) -> Served {
+        self.rotation.as_ref().map(Rotation::served).unwrap_or_default()
     }
 
     pub fn exceeds_pool(&self) -> bool {
@@ -235,10 +265,10 @@ impl Passes {
                 return Ok((false, None));
             }
         }
-        let Some(mut pass) = self.pass.take().or_else(|| self.begin(context, overlaps, observer.is_some()))
-        else {
-            return Ok((false, None));
-        };
+        if self.pass.is_none() {
+            self.pass = self.begin((context, writes), overlaps, observer.is_some())?;
+        }
+        let Some(mut pass) = self.pass.take() else { return Ok((false, None)) };
         let before = (pass.read, pass.held);
         let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
         let has_read_all = read(self, context, (writes, observer, sieve), pool, &mut pass);
@@ -260,6 +290,8 @@ impl Passes {
         let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
         // Coarse partitions free half of their pages as they are refined, so the pool need keep none for the next lot.
         let is_due = pass.held >= if self.radix.is_coarse() { self.capacity } else { self.capacity / 2 };
+        // A rotation's windows were measured beforehand, and its grains cut across the partitions.
+        pass.streams |= overflows && !pass.has_ended && self.rotation.is_some();
         if pass.has_ended {
             pass.is_emptying = true;
         } else if pass.streams && (overflows || is_due) {
@@ -311,12 +343,15 @@ impl Passes {
         pass: &mut Pass,
     ) -> Result<bool, BadInput> {
         let (tiling, layout) = (&context.routes.tiling, context.routes.tiling.layout());
-        let window = (pass.window != (0..context.sweeps())).then(|| tiling.positions(&pass.window));
+        let grains = self.rotation.as_ref().map(|rotation| &rotation.grains);
+        let is_part = pass.window != (0..context.sweeps()) || grains.is_some();
+        let window = is_part.then(|| tiling.positions(&pass.window));
         let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
         let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
         let end = pass.read + (2 * QUANTUM).div_ceil(layout.components() as usize);
         let outliers = self.scanned.zip(Some(&mut pass.outliers_left));
-        let onlookers = &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve };
+        let onlookers =
+            &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve, grains };
         loop {
             pass.held += self.batch.offer::<L>(|positions, words| self.radix.put(pool, positions, words));
             if !self.batch.is_empty() || pass.read >= end.min(count) {
@@ -385,7 +420,9 @@ impl Passes {
         let next = self.radix.first_filled(pool).map(|(positions, _)| tiling.sweep(positions.start));
         pass.is_emptying = next.is_some();
         if pass.has_ended {
-            self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { pass.window.end });
+            self.rotation.take_if(|rotation| !rotation.advance() || self.left == 0);
+            let end = if self.rotation.is_some() { pass.window.start } else { pass.window.end };
+            self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { end });
             self.pass.take_if(|pass| !pass.is_emptying);
         }
         Some(Staged { spans, until: self.until })

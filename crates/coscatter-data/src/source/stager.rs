@@ -59,7 +59,7 @@ impl Stager {
         let (job_config, values) = (&context.settings.job_config, arrays.output().shape().1);
         let may_start_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
-        let pool_bytes = job_config.pool_bytes(context.peers).min(region.bytes());
+        let pool_bytes = job_config.staging_bytes().min(region.bytes());
         region.limit(region.bytes());
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };

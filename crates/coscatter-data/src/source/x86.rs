@@ -5,7 +5,7 @@
 
 use super::checksum::Checksum;
 pub(super) use super::checksum::x86::GROUP;
-use super::filter::{self, CHOSEN};
+use super::filter::{self, CHOSEN, Grains};
 use crate::plan::Tiling;
 use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use coscatter_base::{Cells, Writes};
@@ -68,22 +68,29 @@ impl<'a> Flat<'a> {
 
     /// Likewise, but keeps only some cells and values, until another group might not fit. Also says how many it has kept.
     ///
-    /// Those are all at these `offsets` of their blocks, and a few next to them. The `values` keep their width.
+    /// Those are all at these `offsets` of their blocks, and a few next to them, that lie in the `grains`. The `values` keep their width.
     pub fn read_window(
         &self,
-        (writes, offsets): (Range<usize>, [u64; 2]),
+        (writes, offsets, grains): (Range<usize>, [u64; 2], Option<&Grains>),
         checksum: Option<&mut Checksum>,
         (cells, values): (&mut [u32], &mut [u64]),
     ) -> (usize, usize) {
         let block = u64::from(self.block);
         let [start, end] = offsets.map(|offset| (offset.min(block) << 32) / block + (1 << 32));
         let (fractions, reciprocal) = (start - SHORTFALL..end + 1, (1 << 48) / block);
-        if fractions.end - fractions.start > u32::MAX.into() {
-            return (0, 0);
-        }
         let reciprocal = cast([[(reciprocal >> 16) as u32; 8], [reciprocal as u32 & 0xffff; 8]]);
-        let (bounds, values) = (filter::bounds(&fractions), &mut values[..cells.len()]);
-        self.read_into(writes, checksum, Window { reciprocal, bounds, cells, values, count: 0 })
+        let by_offset = Offsets { reciprocal, bounds: filter::bounds(&fractions) };
+        let values = &mut values[..cells.len()];
+        match (fractions.end - fractions.start <= u32::MAX.into(), grains) {
+            (true, None) => {
+                self.read_into(writes, checksum, Window { chooser: by_offset, cells, values, count: 0 })
+            }
+            (is_part, Some(grains)) => {
+                let chooser = (is_part.then_some(by_offset), grains);
+                self.read_into(writes, checksum, Window { chooser, cells, values, count: 0 })
+            }
+            (false, None) => (0, 0),
+        }
     }
 
     fn read_into<S: Sink>(
@@ -239,10 +246,45 @@ impl Sink for All<'_> {
 /// In units of 2^-32, that falls short by under 2^15 for the reciprocal's rounding, and under 2^16 for that product.
 const SHORTFALL: u64 = 1 << 17;
 
-struct Window<'a> {
+/// Tells which of eight cells a window has.
+trait Chooser {
+    /// # Safety
+    /// The processor has AVX2.
+    unsafe fn choice(&self, cells: __m256i) -> usize;
+}
+
+struct Offsets {
     /// Its first 32 bits, and the next 16.
     reciprocal: [__m256i; 2],
     bounds: [__m256i; 2],
+}
+
+impl Chooser for Offsets {
+    #[inline(always)]
+    unsafe fn choice(&self, cells: __m256i) -> usize {
+        // SAFETY: the caller vouches for the instructions.
+        unsafe {
+            let fraction = _mm256_add_epi32(
+                _mm256_mullo_epi32(cells, self.reciprocal[0]),
+                _mm256_mullo_epi32(_mm256_srli_epi32::<16>(cells), self.reciprocal[1]),
+            );
+            filter::choice(fraction, self.bounds)
+        }
+    }
+}
+
+impl Chooser for (Option<Offsets>, &Grains) {
+    #[inline(always)]
+    unsafe fn choice(&self, cells: __m256i) -> usize {
+        // SAFETY: the caller vouches for the instructions.
+        unsafe {
+            self.1.choice(cells) & if let Some(offsets) = &self.0 { offsets.choice(cells) } else { 0xff }
+        }
+    }
+}
+
+struct Window<'a, C> {
+    chooser: C,
     cells: &'a mut [u32],
     /// As many as cells.
     values: &'a mut [u64],
@@ -259,7 +301,7 @@ static CHOSEN_HALVES: [[u32; 8]; 16] = {
     halves
 };
 
-impl Sink for Window<'_> {
+impl<C: Chooser> Sink for Window<'_, C> {
     #[inline(always)]
     fn fill(&self) -> Range<usize> {
         self.count..self.cells.len()
@@ -269,11 +311,8 @@ impl Sink for Window<'_> {
     unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, values: [__m256i; 2]) {
         // SAFETY: the caller vouches for the instructions and the room.
         unsafe {
-            let fraction = _mm256_add_epi32(
-                _mm256_mullo_epi32(cells, self.reciprocal[0]),
-                _mm256_mullo_epi32(_mm256_srli_epi32::<16>(cells), self.reciprocal[1]),
-            );
-            let (choice, lanes) = filter::choose(fraction, self.bounds);
+            let choice = self.chooser.choice(cells);
+            let lanes = filter::lanes(choice);
             let pack = |to: *mut u8, all, lanes| {
                 _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes))
             };

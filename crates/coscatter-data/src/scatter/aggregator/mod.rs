@@ -31,9 +31,6 @@ pub(super) struct Aggregator {
     /// A job's entries were lost for want of memory.
     has_failed: bool,
     encoder: Encoder,
-    /// That of the last job, and the sweep with which the turns last began again, as they do if a pass ends within a lap.
-    last_turn: Option<Turn>,
-    first_sweep: u32,
 }
 
 impl Aggregator {
@@ -48,10 +45,11 @@ impl Aggregator {
             let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
             let Some(mut job) = job.transpose()? else { break };
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
-            if self.last_turn.replace(turn).is_some_and(|last| turn < last) {
-                self.first_sweep = turn.sweep;
+            if !outbox.has_room_for_turn(job.to.0) {
+                self.job = Some(job);
+                break;
             }
-            outbox.place = turn.place(context, self.first_sweep, job.merger);
+            outbox.lap_end = context.lap(turn.sweep).end;
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();
@@ -86,8 +84,7 @@ impl Aggregator {
 
     /// Whether it has entries that the sources have counted, and that it has not delivered.
     pub fn is_awaited(&self, inboxes: &Inboxes) -> bool {
-        let has_entries =
-            |inbox: &Inbox| inbox.first(u32::MAX, u32::MAX).is_some_and(|(turn, _)| inbox.count(turn, 1) > 0);
+        let has_entries = |inbox: &Inbox| inbox.first(u32::MAX).is_some_and(|turn| inbox.count(turn, 1) > 0);
         self.has_failed
             || self.job.is_some()
             || [Stage::Relay, Stage::Gateway].into_iter().any(|stage| has_entries(&inboxes[stage]))
@@ -105,11 +102,11 @@ fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((
     }
     // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
     let relayed = &inboxes[Stage::Relay];
-    let relayed = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all());
-    relayed.map(|turn| (turn, Stage::Relay)).or_else(|| {
+    let relayed = relayed.first(u32::MAX).filter(|_| relayed.has_heard_all());
+    relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(|| {
         let inbox = Some(&inboxes[Stage::Gateway]).filter(|inbox| !inbox.is_empty())?;
         let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
-        Some((inbox.first(inbox.until(), band_end)?, Stage::Gateway))
+        Some((inbox.first_whole(band_end)?, Stage::Gateway))
     })
 }
 

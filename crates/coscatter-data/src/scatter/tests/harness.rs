@@ -154,18 +154,29 @@ pub struct Running {
     pub plan: Plan,
     /// A rank whose link has no room for any bulk.
     pub stalled: Option<Rank>,
+    /// One that takes no turns.
+    pub stopped: Option<Rank>,
     random: u64,
     /// Whose turn it is.
     pub turn: Rank,
     /// The senders and receivers of entries between hosts.
     pub pairs: BTreeSet<(Rank, Rank)>,
     pub messages_of_entries: usize,
+    /// Who has asked whom for room, in order.
+    pub asks: Vec<(Rank, Rank)>,
     /// Those of results.
     pub result_pairs: BTreeSet<(Rank, Rank)>,
     /// The most bytes of entries that were ever on their way from one aggregator to one merger.
     pub most_in_flight: usize,
     /// By reader and then by source: a mapping of the source's pool. Without one, a reader uses the source's own.
     pub views: Vec<Vec<Arc<Region>>>,
+}
+
+fn entry_bytes(message: &Bytes) -> usize {
+    match Topic::read(message).and_then(|(_, body)| Message::read(&body)) {
+        Ok((Message::Data(_) | Message::Forwarded | Message::Relay, records)) => records.len(),
+        _ => 0,
+    }
 }
 
 /// What a test does to each message that is sent, without its address, and to the job.
@@ -229,6 +240,8 @@ impl Running {
             needs_plan: false,
             plan,
             stalled: None,
+            stopped: None,
+            asks: Vec::new(),
             random,
             turn: Rank(0),
             pairs,
@@ -253,6 +266,7 @@ impl Running {
         let (ranks, seed) = (u64::from(self.job.ranks), self.job.seed);
         for turn in 0..MOST_TURNS {
             let (at, period) = (self.below(ranks), turn / (ranks << (2 + seed % 7)));
+            self.stopped.inspect(|rank| self.members[rank.index()].is_idle = true);
             if self.members[at as usize].is_idle {
                 if self.members.iter().all(|member| member.is_idle) {
                     return Ok(());
@@ -348,11 +362,9 @@ impl Running {
     }
 
     fn send(&mut self, (from, to): (Rank, Rank), lane: Lane, message: Bytes) {
-        let entries = |message: &Bytes| match Topic::read(message).and_then(|(_, body)| Message::read(&body))
-        {
-            Ok((Message::Data(_) | Message::Forwarded | Message::Relay, records)) => records.len(),
-            _ => 0,
-        };
+        if let Ok((Message::Ask(_), _)) = Topic::read(&message).and_then(|(_, body)| Message::read(&body)) {
+            self.asks.push((from, to));
+        }
         let is_far = self.roster.topology().host(from) != self.roster.topology().host(to);
         if is_far
             && let Ok((Message::Results, _)) =
@@ -360,14 +372,14 @@ impl Running {
         {
             self.result_pairs.insert((from, to));
         }
-        if is_far && entries(&message) > 0 {
+        if is_far && entry_bytes(&message) > 0 {
             self.pairs.insert((from, to));
             self.messages_of_entries += 1;
         }
         let member = &mut self.members[to.index()];
         let queue = member.inbox.entry((from, lane == Lane::Bulk)).or_default();
         queue.push_back(message);
-        self.most_in_flight = self.most_in_flight.max(queue.iter().map(entries).sum());
+        self.most_in_flight = self.most_in_flight.max(queue.iter().map(entry_bytes).sum());
         member.is_idle = false;
     }
 
@@ -382,6 +394,10 @@ impl Running {
             member.early.push((from, message));
         }
         Ok(())
+    }
+
+    pub fn entry_bytes_on_their_way(&self, to: Rank) -> usize {
+        self.members[to.index()].inbox.values().flatten().map(entry_bytes).sum()
     }
 
     pub fn is_done(&self) -> bool {

@@ -146,7 +146,7 @@ fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
     let room = (USUAL.job_config().staging_bytes() / 10) as u32;
     let is_accepted = |has_pool: bool, start, len| {
         let mut members = USUAL.start().members;
-        let handoff = Handoff { stage: Stage::Merger, until: 0, is_last: true };
+        let handoff = Handoff { stage: Stage::Merger, until: 0, served: Default::default(), is_last: true };
         let span = Span { position: 0, extent: Extent { start, len } };
         let mut message = encode(&Message::Handoff);
         begin_record(&mut message, &handoff, size_of::<Span>());

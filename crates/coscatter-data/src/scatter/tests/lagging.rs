@@ -73,9 +73,9 @@ fn keeps_to_the_budget(job: Job, workspaces: Vec<Workspace>) -> Result<(), Strin
         (job.job_config(), Running::new(job, workspaces, |rank| Box::new(job.input(rank))));
     running.settle(&mut |_, _| {}).unwrap();
     let hosts = (job.host)(job.ranks - 1) as usize + 1;
-    let (in_flight, credit) = (running.most_in_flight, job_config.credit_bytes(hosts));
+    let (in_flight, credit) = (running.most_in_flight, job_config.credit_bytes(hosts, false));
     let queues =
-        job_config.pool_bytes(hosts) + job_config.outbox_bytes() + hosts * credit + job_config.spare_bytes();
+        job_config.staging_bytes() + job_config.outbox_bytes() + hosts * credit + job_config.spare_bytes();
     let allowed = queues as u64 + job_config.accumulator_bytes(job.layout().largest_block());
     let peak = running.finish().0.iter().map(|stats| stats.peak_buffer_bytes).max().unwrap();
     let is_kept = peak <= allowed && in_flight <= credit;
@@ -228,7 +228,7 @@ fn records_of_one_entry_each_take_no_more_of_a_merger_than_its_credit() {
     // Wide values leave room for few open sweeps, so records must wait.
     for (seed, binades) in (0..4).flat_map(|seed| [(seed, 0), (seed, 2000)]) {
         let bytes = most_waiting(Job { seed, link: Link::Fast, binades, ..job }) * WAITING_RECORD_BYTES;
-        assert!((1..=5 * job.job_config().credit_bytes(6)).contains(&bytes), "{bytes} bytes");
+        assert!((1..=5 * job.job_config().credit_bytes(6, false)).contains(&bytes), "{bytes} bytes");
     }
 }
 

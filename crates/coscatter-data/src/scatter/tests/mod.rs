@@ -8,6 +8,7 @@ mod lagging;
 mod local;
 mod on_demand;
 mod passes;
+mod turns;
 mod views;
 
 use crate::plan::LinkSpeed;

@@ -192,7 +192,7 @@ fn values_far_beyond_those_that_the_plan_has_seen_are_added_exactly_and_widen_no
 }
 
 /// An input that turns into another, of the same length, every so many looks.
-struct Fickle([Held; 2], usize, Cell<usize>);
+pub(super) struct Fickle(pub [Held; 2], pub usize, pub Cell<usize>);
 
 impl Input for Fickle {
     fn writes(&self) -> Writes<'_> {
