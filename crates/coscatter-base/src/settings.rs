@@ -278,7 +278,13 @@ impl JobConfig {
         let block_bytes = usize::try_from(block_values.saturating_mul(8)).unwrap_or(usize::MAX);
         let stored = if self.durability == Durability::Stored { keepers } else { 0 };
         let pieces = block_bytes.saturating_mul(stored).min(self.share(32));
-        (shares + block_bytes.min(self.share(CREDIT))).saturating_add(pieces).saturating_sub(FIXED_BYTES)
+        let credit = self.stocked_result_bytes(block_bytes as u64) as usize;
+        (shares + credit).saturating_add(pieces).saturating_sub(FIXED_BYTES)
+    }
+
+    /// The part of that which stands in for credit, and comes out of the room for results that wait to leave.
+    pub fn stocked_result_bytes(&self, block_bytes: u64) -> u64 {
+        block_bytes.min(self.share(CREDIT) as u64)
     }
 
     /// The free memory of malloc's that may be touched before it is needed: the slack, whose holders are on the heap.

@@ -25,6 +25,8 @@ struct Arena {
     job_config: JobConfig,
     /// By address, each as long as its capacity. No two could be joined.
     free: Vec<BytesMut>,
+    /// The address and the length of each slab.
+    slabs: Vec<(usize, usize)>,
     /// What the slabs have, and should have.
     bytes: usize,
     wanted_bytes: usize,
@@ -42,8 +44,14 @@ pub struct Payload {
 impl Buffers {
     /// An empty arena.
     pub fn new(job_config: &JobConfig) -> Buffers {
-        let arena =
-            Arena { job_config: *job_config, free: Vec::new(), bytes: 0, wanted_bytes: 0, taken_bytes: 0 };
+        let arena = Arena {
+            job_config: *job_config,
+            free: Vec::new(),
+            slabs: Vec::new(),
+            bytes: 0,
+            wanted_bytes: 0,
+            taken_bytes: 0,
+        };
         Buffers(Arc::new(Mutex::new(arena)))
     }
 
@@ -75,6 +83,16 @@ impl Buffers {
         }
     }
 
+    /// Frees idle slabs while it has more than `most_bytes`.
+    pub fn shed(&self, most_bytes: usize) {
+        let Arena { free, slabs, bytes, .. } = &mut *self.arena();
+        free.retain(|range| {
+            let whole = (range.as_ptr().addr(), range.len());
+            let slab = slabs.iter().position(|&slab| *bytes > most_bytes && slab == whole);
+            slab.inspect(|&at| *bytes -= slabs.swap_remove(at).1).is_none()
+        });
+    }
+
     fn arena(&self) -> MutexGuard<'_, Arena> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -101,6 +119,7 @@ impl Arena {
         let mut slab = BytesMut::with_capacity(bytes);
         slab.resize(bytes, u8::MAX);
         self.bytes += bytes;
+        self.slabs.push((slab.as_ptr().addr(), bytes));
         self.put(slab)
     }
 
@@ -250,6 +269,18 @@ mod tests {
     fn used_bytes(buffers: &Buffers) -> usize {
         let arena = buffers.arena();
         arena.bytes - arena.free.iter().map(BytesMut::len).sum::<usize>()
+    }
+
+    #[test]
+    fn only_slabs_that_are_wholly_idle_are_shed_and_no_more_than_are_too_many() {
+        let buffers = Buffers::new(&JOB_CONFIG);
+        let mut payloads = Vec::from_iter((0..40).map(|_| payload(&buffers, 250_000, 250_000)));
+        payloads.truncate(1);
+        buffers.shed(5 << 20);
+        assert!((4 << 20..=5 << 20).contains(&buffers.arena().bytes));
+        buffers.shed(0);
+        assert_eq!(used_bytes(&buffers), 250_000);
+        assert_eq!(buffers.arena().bytes, 1_000_000);
     }
 
     #[test]

@@ -104,6 +104,13 @@ impl Accumulator {
         }
     }
 
+    /// Gives an empty float sum its scale, until it is emptied again. False if it has terms under another.
+    ///
+    /// It then takes [`NEW_SLOT_BYTES`], and grows only by the terms that are too small for the scale, or far too large.
+    pub fn pin(&mut self, scale: Scale) -> bool {
+        if let AnyTable::Exact(sum) = &mut self.table { sum.pin(scale) } else { true }
+    }
+
     /// The number of slots.
     pub fn slots(&self) -> usize {
         self.slots

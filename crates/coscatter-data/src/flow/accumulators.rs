@@ -44,6 +44,23 @@ struct Spares {
     lacking: usize,
 }
 
+/// What a round had for tables.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    bytes: u64,
+    /// What results lent beside that, and what they kept.
+    lent_bytes: u64,
+    result_bytes: usize,
+}
+
+impl Room {
+    /// What it leaves to the tables of a later round. That has few results before its plan.
+    fn left_to(&self, context: &Context) -> u64 {
+        let is_still_lent = !context.is_planned || context.result_limit_bytes() <= self.result_bytes;
+        self.bytes.saturating_add(if is_still_lent { self.lent_bytes } else { 0 })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Accumulators {
     spare: BTreeMap<Kind, Spares>,
@@ -56,7 +73,7 @@ pub(crate) struct Accumulators {
     /// Whether [`prefault`](Self::prefault) has work left.
     is_stocking: bool,
     /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
-    rooms: [u64; REMEMBERED_ROUNDS],
+    rooms: [Room; REMEMBERED_ROUNDS],
     /// What the pool adds to that room in this round.
     pub ceded_bytes: usize,
     /// The scratch of the last scatter's merger. Mapping it again would cost a short round more than filling it does.
@@ -80,12 +97,19 @@ impl Accumulators {
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
         (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 3], false);
-        self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(job_config.spare_bytes() as u64);
+        let bytes = room.saturating_add(job_config.spare_bytes() as u64);
+        self.rooms[self.round % REMEMBERED_ROUNDS] = Room { bytes, ..Room::default() };
+    }
+
+    /// The round's plan has come.
+    pub fn follow_plan(&mut self, context: &Context) {
+        let room = &mut self.rooms[self.round % REMEMBERED_ROUNDS];
+        (room.lent_bytes, room.result_bytes) = (context.budget.lent_bytes, context.result_limit_bytes());
     }
 
     /// Says what is to be stocked. Rounds that differ by less than twice want the same, so a steady job prefaults once.
     pub fn end_round(&mut self, context: &Context) {
-        let is_small = self.rooms.iter().all(|&room| room <= JobConfig::UNSTOCKED_BYTES as u64);
+        let is_small = self.rooms.iter().all(|room| room.bytes <= JobConfig::UNSTOCKED_BYTES as u64);
         if is_small || self.spare.values().all(|spares| spares.filled == 0) {
             return;
         }
@@ -171,6 +195,9 @@ impl Accumulators {
         );
         self.notice_growth(context, &table);
         table.confine(&context.budget.places);
+        if let Some(scale) = context.budget.scale.filter(|_| usage == Use::Merging) {
+            table.pin(scale);
+        }
         Ok(table)
     }
 
@@ -182,14 +209,14 @@ impl Accumulators {
         }
     }
 
-    /// Moves the sums of a merger's table into another, if it is wider than the plan allows. `run` is scratch.
+    /// Moves the sums of a merger's table into another, if it is wider than the plan allows, or of another scale. `run` is scratch.
     pub fn narrow(
         &mut self,
         context: &Context,
         table: &mut Accumulator,
         run: &mut Run,
     ) -> Result<(), ExchangeError> {
-        if !is_too_wide(context, table) {
+        if !is_too_wide(context, table) && context.budget.scale.is_none_or(|scale| table.pin(scale)) {
             return Ok(());
         }
         self.used_slots[Use::Merging as usize] -= table.slots();
@@ -232,9 +259,9 @@ impl Accumulators {
         let merging_bytes =
             growing * slot_bytes + (merging - growing) * slot_bytes.min(NEW_SLOT_BYTES as u64);
         let tables = combining * COMBINING_SLOT_BYTES as u64 + merging_bytes;
-        let bytes =
-            (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(context.band_slots() * listed);
-        self.rooms.iter().any(|&room| bytes <= room.saturating_add(self.ceded_bytes as u64))
+        let lists = context.band_slots().saturating_mul(listed).saturating_add(context.budget.rare_bytes);
+        let bytes = (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(lists);
+        self.rooms.iter().any(|room| bytes <= room.left_to(context).saturating_add(self.ceded_bytes as u64))
     }
 
     /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.

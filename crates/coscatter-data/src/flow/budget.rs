@@ -1,8 +1,8 @@
 //! How the memory for accumulators is shared out: the size of a tile, and how many sweeps a merger can hold.
 
-use crate::combine;
-use crate::plan::{Exponents, Plan, Routes, Tiling};
-use coscatter_base::{Host, JobConfig, Layout, Malformed, Settings, Spec, Topology};
+use crate::combine::{self, Scale};
+use crate::plan::{Exponents, Plan, Routes, Tiling, Usual};
+use coscatter_base::{Durability, Host, JobConfig, Layout, Malformed, Settings, Spec, Topology};
 use std::ops::Range;
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
@@ -14,6 +14,7 @@ const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
 const MOST_CACHED_TILES: u64 = 2048;
 const LEAST_SHIFT: u32 = 6;
+const UNSTOCKED_BYTES: u64 = JobConfig::UNSTOCKED_BYTES as u64;
 
 pub(crate) struct Budget {
     /// How many sweeps a merger can hold open at once.
@@ -27,8 +28,53 @@ pub(crate) struct Budget {
     pub slot_bytes: u64,
     /// The binary places that such a table has room for. It lists the few terms that lie beyond them.
     pub places: Range<u32>,
-    /// A merger that holds more packs its sums, or spills them. Only an input that is read once can bring it there.
+    /// If a slot has room only for the usual values: the scale of all a merger's tables, and the room for the rare ones.
+    pub scale: Option<Scale>,
+    pub rare_bytes: u64,
+    /// What tables take of the [room for results](result_bytes).
+    pub lent_bytes: u64,
+    /// A merger that holds more packs its sums, or spills them. Only an input that is read once can bring it there, or far
+    /// more than its share of the rare values.
     pub most_merger_bytes: usize,
+    /// What it must leave free of that once it has had more, so that one table can take the digits of all values.
+    pub widening_bytes: usize,
+}
+
+/// The memory for a band.
+struct Room {
+    bytes: u64,
+    /// That of the tables of a rank's own writes. A band of all sweeps has those among its own.
+    own: u64,
+}
+
+pub(crate) fn block_bytes(layout: &Layout) -> u64 {
+    layout.largest_block().saturating_mul(8 * u64::from(layout.components()))
+}
+
+/// The room for results that wait to leave a merger.
+///
+/// It may have three blocks to send: a copy of its own, and a block of others' cells to both owner and partner.
+/// The bound has room for two, with the next bucket's pieces. Those of small blocks come out of the slack.
+pub(crate) fn result_bytes(job_config: &JobConfig, tiling: &Tiling) -> u64 {
+    let bytes = block_bytes(tiling.layout()).saturating_sub(8 * tiling.slots() as u64).saturating_mul(2);
+    bytes.max(8 * job_config.light_values())
+}
+
+/// What results can do without. They keep half a block, and all that is stocked for them.
+fn lendable_bytes(job_config: &JobConfig, tiling: &Tiling) -> u64 {
+    let block = block_bytes(tiling.layout());
+    let kept = (block / 2).max(job_config.stocked_result_bytes(block)).max(8 * job_config.light_values());
+    if is_vast(job_config, tiling.layout()) {
+        0
+    } else {
+        result_bytes(job_config, tiling).saturating_sub(kept)
+    }
+}
+
+/// The room for accumulators counts a block as if it were dense, so in a vast array it is only on paper.
+pub(crate) fn is_vast(job_config: &JobConfig, layout: &Layout) -> bool {
+    job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into())) / 2
+        > job_config.budget_bytes
 }
 
 /// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
@@ -97,35 +143,42 @@ impl Budget {
             source_has_no_table: false,
             slot_bytes,
             places: 0..Exponents::WIDEST_SPAN,
+            scale: None,
+            rare_bytes: 0,
+            widening_bytes: 0,
+            lent_bytes: 0,
             most_merger_bytes: usize::MAX,
         }
     }
 
     /// A plan says how widely the values are spread, and so what a slot can take. Its routes must fit what that leaves.
+    ///
+    /// Tables have room for the digits of all values, unless room for the usual ones alone holds all sweeps, or twice as many.
     pub fn planned(
         settings: &Settings,
         spec: &Spec,
         tiling: &Tiling,
         plan: &Plan,
     ) -> Result<(Budget, Routes), Malformed> {
-        let slot_bytes = merging_slot_bytes(spec, plan.exponents.span());
-        let own = plan.own_bytes.min(own_bytes(&settings.job_config, spec, tiling));
-        let bytes = merging_bytes(&settings.job_config, tiling.layout(), tiling.slots() as u64) - own;
+        let (job_config, exponents) = (&settings.job_config, &plan.exponents);
+        let own = plan.own_bytes.min(own_bytes(job_config, spec, tiling));
+        let bytes = merging_bytes(job_config, tiling.layout(), tiling.slots() as u64) - own;
+        let slot_bytes = merging_slot_bytes(spec, exponents.span());
         // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
-        let aggregates_wide_sums = wider > 0;
         let sweep_bytes = tiling.sweep_values().saturating_mul(slot_bytes);
         let source_has_no_table = wider > 0 && sweep_bytes.saturating_add(wider) > bytes;
         let freed = if source_has_no_table { tiling.slots() * COMBINING_SLOT_BYTES } else { 0 };
-        let slots = bytes.saturating_add(freed as u64).saturating_sub(wider) / slot_bytes;
-        let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
-        // A band of all sweeps has the tables of a rank's own writes among its own.
-        let (sweeps, has_all) =
-            (u64::from(tiling.sweeps()), (slots + own / slot_bytes) / routes.sweep_slots());
-        let band = if has_all >= sweeps { sweeps } else { (slots / routes.sweep_slots()).max(1) } as u32;
-        let mut budget =
-            Budget { band, aggregates_wide_sums, source_has_no_table, slot_bytes, ..Budget::unplanned(spec) };
-        if plan.exponents.is_open {
+        let for_all = Budget {
+            aggregates_wide_sums: wider > 0,
+            source_has_no_table,
+            slot_bytes,
+            places: exponents.first_place()..exponents.first_place() + exponents.span(),
+            ..Budget::unplanned(spec)
+        };
+        let room = Room { bytes: bytes.saturating_add(freed as u64).saturating_sub(wider), own };
+        let (mut budget, routes) = for_all.banded(job_config, (tiling, plan), room)?;
+        if exponents.is_open {
             // No result leaves before all is added, and then each frees its table. So tables can have the three blocks for
             // results, less those that other mergers may send. One table must be able to grow as wide as any.
             let moved: u64 = routes.moved_from(settings.rank).iter().map(|it| it.end - it.start).sum();
@@ -134,11 +187,77 @@ impl Budget {
             let widest = tiling.slots() as u64 * merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
             budget.most_merger_bytes =
                 room.saturating_sub(widest).max(widest).try_into().unwrap_or(usize::MAX);
-            budget.band = tiling.sweeps();
-        } else {
-            budget.places =
-                plan.exponents.first_place()..plan.exponents.first_place() + plan.exponents.span();
+            (budget.band, budget.lent_bytes, budget.places) = (tiling.sweeps(), 0, 0..Exponents::WIDEST_SPAN);
+        }
+        // A table of a rank's own writes has a scale of its own.
+        if (budget.band < tiling.sweeps() || budget.lent_bytes > 0)
+            && plan.own_bytes == 0
+            && let Some(usual) = exponents.usual()
+            && let Some(pinned) = budget.pinned(job_config, (tiling, plan), usual, bytes)?
+            && pinned.0.band >= tiling.sweeps().min(2 * budget.band)
+        {
+            return Ok(pinned);
         }
         Ok((budget, routes))
+    }
+
+    /// This one with tables of limbs alone, if `bytes` hold a sweep and a half of those beside the words that they must list.
+    fn pinned(
+        &self,
+        job_config: &JobConfig,
+        (tiling, plan): (&Tiling, &Plan),
+        usual: Usual,
+        bytes: u64,
+    ) -> Result<Option<(Budget, Routes)>, Malformed> {
+        let slot_bytes = (combine::NEW_SLOT_BYTES + LISTED_SLOT_BYTES) as u64;
+        let at_worst = usual.listed_words.saturating_mul(combine::LISTED_WORD_BYTES as u64);
+        // The rare values may all be for one merger. Only one that has a disk to spill to can count on getting its share.
+        let rare_bytes = match job_config.durability {
+            Durability::Bare => at_worst,
+            Durability::Stored => at_worst / tiling.layout().ranks() as u64,
+        };
+        // While a table widens or is packed, its list is there twice.
+        let widest = tiling.slots() as u64 * self.slot_bytes;
+        let twice = rare_bytes.min(widest);
+        let least = (tiling.sweep_values() / 2 * 3).saturating_mul(slot_bytes);
+        let left = bytes.checked_sub(rare_bytes.saturating_add(twice)).filter(|&left| left >= least);
+        let (Some(left), Some(scale)) = (left, Scale::for_all(&usual.fields)) else { return Ok(None) };
+        let pinned = Budget {
+            aggregates_wide_sums: false,
+            source_has_no_table: false,
+            slot_bytes,
+            scale: Some(scale),
+            rare_bytes: rare_bytes + twice,
+            widening_bytes: (widest - twice) as usize,
+            places: self.places.clone(),
+            ..*self
+        };
+        let (mut pinned, routes) = pinned.banded(job_config, (tiling, plan), Room { bytes: left, own: 0 })?;
+        let most = (bytes - twice).saturating_add(pinned.lent_bytes);
+        pinned.most_merger_bytes = most.try_into().unwrap_or(usize::MAX);
+        Ok(Some((pinned, routes)))
+    }
+
+    /// This one with the widest band that fits the `room`. Results lend some of theirs, if all sweeps then fit.
+    fn banded(
+        self,
+        job_config: &JobConfig,
+        (tiling, plan): (&Tiling, &Plan),
+        room: Room,
+    ) -> Result<(Budget, Routes), Malformed> {
+        let slots = room.bytes / self.slot_bytes;
+        let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
+        let lacking =
+            routes.whole_slots().saturating_mul(self.slot_bytes).saturating_sub(room.bytes + room.own);
+        let lendable = lendable_bytes(job_config, tiling);
+        let (band, lent_bytes) = match lacking {
+            0 => (tiling.sweeps(), 0),
+            // Tables that are not stocked take fresh pages whenever a round has more open than any before.
+            _ if lacking.max(UNSTOCKED_BYTES) <= lendable => {
+                (tiling.sweeps(), lendable.min(lacking + UNSTOCKED_BYTES))
+            }
+            _ => ((slots / routes.sweep_slots()).clamp(1, tiling.sweeps().into()) as u32, 0),
+        };
+        Ok((Budget { band, lent_bytes, ..self }, routes))
     }
 }

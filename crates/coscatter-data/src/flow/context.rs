@@ -4,7 +4,9 @@ use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use crate::combine::Entry;
 use crate::plan::{Bucket, LinkSpeed, Plan, Routes};
-use coscatter_base::{Durability, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use coscatter_base::{
+    Durability, Host, JobConfig, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
+};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -172,17 +174,19 @@ impl Context {
 
     /// The slots that a merger can have open.
     pub fn band_slots(&self) -> u64 {
-        u64::from(self.budget.band) * self.routes.sweep_slots()
+        (u64::from(self.budget.band).saturating_mul(self.routes.sweep_slots())).min(self.routes.whole_slots())
+    }
+
+    /// The room that spare tables have beside a merger's: their own, and that of the tables for combining.
+    pub fn idle_table_bytes(&self) -> usize {
+        self.settings.job_config.spare_bytes() + 2 * self.routes.tiling.slots() * budget::COMBINING_SLOT_BYTES
     }
 
     /// What a merger may take for buckets that it does not know to be crowded.
-    ///
-    /// The room for accumulators counts a block as if it were dense, so in a vast array it is only on paper.
     pub fn real_room_bytes(&self) -> usize {
-        let (job_config, layout) = (&self.settings.job_config, self.routes.tiling.layout());
-        let room =
-            job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
-        if room / 2 > job_config.budget_bytes { job_config.budget_bytes as usize / 2 } else { usize::MAX }
+        let job_config = &self.settings.job_config;
+        let is_vast = budget::is_vast(job_config, self.routes.tiling.layout());
+        if is_vast { job_config.budget_bytes as usize / 2 } else { usize::MAX }
     }
 
     /// See [`JobConfig::stocked_payload_bytes`](coscatter_base::JobConfig::stocked_payload_bytes).
@@ -192,16 +196,19 @@ impl Context {
         self.settings.job_config.stocked_payload_bytes(block_values, self.keepers(self.me()).count())
     }
 
+    /// What the bound has for payloads in this round. An earlier one, whose results lent nothing, may have left more.
+    pub fn most_payload_bytes(&self) -> usize {
+        let (job_config, layout) = (&self.settings.job_config, self.routes.tiling.layout());
+        let on_disk_way = budget::block_bytes(layout).saturating_mul(self.keepers(self.me()).count() as u64);
+        let shares = job_config.stocked_payload_bytes(0, 0) + JobConfig::UNSTOCKED_BYTES;
+        (shares.saturating_add(on_disk_way as usize)).saturating_add(self.result_limit_bytes())
+    }
+
     /// A merger finishes no bucket while so much of its results waits to leave.
-    ///
-    /// It may have three blocks to send: a copy of its own, and a block of others' cells to both owner and partner.
-    /// The bound has room for two, with the next bucket's pieces. Those of small blocks come out of the slack.
     pub fn result_limit_bytes(&self) -> usize {
-        let (tiling, layout) = (&self.routes.tiling, self.routes.tiling.layout());
-        let block_values = layout.largest_block().saturating_mul(layout.components().into());
-        let values = block_values.saturating_sub(tiling.slots() as u64).saturating_mul(2);
-        let values = values.max(self.settings.job_config.light_values());
-        usize::try_from(values.saturating_mul(8)).unwrap_or(usize::MAX)
+        let bytes =
+            budget::result_bytes(&self.settings.job_config, &self.routes.tiling) - self.budget.lent_bytes;
+        usize::try_from(bytes).unwrap_or(usize::MAX)
     }
 
     /// The bucket that begins at a position which a peer has named.

@@ -28,6 +28,7 @@ mod tiling;
 mod weights;
 
 pub use exponents::Exponents;
+pub(crate) use exponents::Usual;
 pub use lane::Lane;
 pub use links::{LinkSpeed, Links};
 pub use moves::{Plan, Reuse};

@@ -62,6 +62,7 @@ pub struct Routes {
     /// By owner, and one more: how many of those are from earlier blocks. Empty if there are none.
     earlier_moves: Vec<u32>,
     most_moved_slots: u64,
+    whole_slots: u64,
     /// The merged entries that a plan with moves expects for one merger.
     share: Option<f64>,
 }
@@ -69,7 +70,16 @@ pub struct Routes {
 impl Routes {
     /// Every tile is merged by its owner.
     pub fn direct(tiling: Tiling) -> Routes {
-        Routes { tiling, moves: Vec::new(), earlier_moves: Vec::new(), most_moved_slots: 0, share: None }
+        let block_values = tiling.layout().largest_block() * u64::from(tiling.layout().components());
+        let whole_slots = slots_of(&tiling, &(0..block_values));
+        Routes {
+            tiling,
+            moves: Vec::new(),
+            earlier_moves: Vec::new(),
+            most_moved_slots: 0,
+            whole_slots,
+            share: None,
+        }
     }
 
     /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
@@ -107,13 +117,17 @@ impl Routes {
         let mut earlier_moves = vec![0; if moves.is_empty() { 0 } else { layout.ranks() + 1 }];
         moves.iter().for_each(|moved| earlier_moves[moved.owner.index()] += 1);
         earlier_moves.iter_mut().fold(0, |earlier, own| earlier + std::mem::replace(own, earlier));
-        Ok(Routes {
-            tiling,
-            moves,
-            earlier_moves,
-            most_moved_slots: taken.into_values().max().unwrap_or(0),
-            share,
-        })
+        let most_moved_slots = taken.into_values().max().unwrap_or(0);
+        let mut routes = Routes { moves, earlier_moves, most_moved_slots, share, ..Routes::direct(tiling) };
+        if !routes.is_direct() {
+            let mut slots = vec![0; routes.tiling.layout().ranks()];
+            for (offsets, merger) in (0..slots.len() as u32).flat_map(|owner| routes.ranges_of(Rank(owner))) {
+                slots[merger.index()] =
+                    slots_of(&routes.tiling, &offsets).saturating_add(slots[merger.index()]);
+            }
+            routes.whole_slots = slots.into_iter().max().unwrap_or(0);
+        }
+        Ok(routes)
     }
 
     /// Whether every tile is merged by its owner.
@@ -124,6 +138,11 @@ impl Routes {
     /// The most slots that any merger needs for one sweep.
     pub fn sweep_slots(&self) -> u64 {
         self.tiling.sweep_values() + self.most_moved_slots
+    }
+
+    /// The most slots that any merger needs for all its buckets at once.
+    pub fn whole_slots(&self) -> u64 {
+        self.whole_slots
     }
 
     /// The one of [`ranges_of`](Self::ranges_of) that holds `offset`, if the block has a value there.

@@ -26,6 +26,7 @@ use crate::flow::tally::{Step, Tally};
 use crate::plan::Bucket;
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
+use coscatter_channel::Buffers;
 use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
@@ -117,6 +118,8 @@ pub(super) struct Merger {
     oldest: u32,
     has_finished_any: bool,
     fits_plan: bool,
+    /// Whether its sums have taken more than the budget has set aside for them.
+    has_outgrown: bool,
     /// The tables of the merger whose routes the plan has replaced.
     void: Vec<Accumulator>,
     /// By [`thin::key`].
@@ -157,6 +160,8 @@ impl Open {
         };
         // It may have been taken before the plan.
         table.confine(&context.budget.places);
+        // It may have been drained since it was taken.
+        context.budget.scale.inspect(|&scale| _ = table.pin(scale));
         if !self.listed.is_empty() {
             table.add(&self.listed)?;
             self.listed.clear();
@@ -308,9 +313,13 @@ impl Merger {
     pub fn fit_plan(
         &mut self,
         context: &Context,
-        accumulators: &mut Accumulators,
+        (accumulators, payloads): (&mut Accumulators, &Buffers),
     ) -> Result<(), ExchangeError> {
         if context.is_planned && !std::mem::replace(&mut self.fits_plan, true) {
+            accumulators.follow_plan(context);
+            if context.budget.lent_bytes > 0 {
+                payloads.shed(context.most_payload_bytes());
+            }
             for mut table in self.void.drain(..) {
                 table.clear();
                 accumulators.put(context, table, Use::Merging, true);
@@ -555,14 +564,8 @@ impl Merger {
             open.compact(context, tools.accumulators, &mut self.run)?;
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
-        let most = context.budget.most_merger_bytes;
-        if self.held_bytes - self.waiting_bytes + tools.accumulators.bytes() > most {
-            tools.accumulators.free_mergers_spares();
-        }
-        while self.held_bytes - self.waiting_bytes > most {
-            effort += self.pack(context, tools)?;
-        }
-        Ok(effort)
+        self.has_outgrown |= open.has_outgrown(context);
+        Ok(effort + self.keep_to_room(context, tools)?)
     }
 
     /// Finishes some thin tiles from key `first` on and before `end`, in one table with a slot for each cell written.

@@ -271,7 +271,7 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
         let conditions = conditions.under(self.context.link);
         workspace.messages.prefault();
-        self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
+        self.routed.merger.fit_plan(&self.context, (&mut workspace.accumulators, &workspace.messages))?;
         workspace.accumulators.shed(&self.context);
         workspace.accumulators.prefault(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);

@@ -186,7 +186,7 @@ impl Source {
         // For an only pass, reading the indices twice costs more than the plan's wait.
         let is_scanned = !is_chunked && partitioner.passes().is_some_and(Passes::exceeds_pool);
         let (is_early, is_sampled) = (is_early && !is_scanned, is_sampled || is_scanned);
-        let mut exponents = Exponents::default();
+        let mut exponents = scan::glance(input.writes().values);
         reader.iter().for_each(|reader| exponents.add_all(&reader.extremes()));
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.

@@ -6,12 +6,14 @@
 
 use super::input::{self, Observer};
 use crate::flow::context::{Context, QUANTUM};
+use crate::plan::Exponents;
 use coscatter_base::{BadInput, Round, Values, Writes, mix};
 
 /// A stride has a value for so much of the budget. The outliers of a round then fit one rank's slack, however they fall.
 const BUDGET_BYTES_A_VALUE: u64 = 128 << 10;
 /// A short input has shorter strides, since an outlier costs as much as dozens of other values.
 const FEWEST_STRIDES: usize = 1024;
+const GLANCED_VALUES: usize = 32;
 
 fn longest_stride(context: &Context) -> u64 {
     context.settings.job_config.budget_bytes / BUDGET_BYTES_A_VALUE
@@ -20,6 +22,22 @@ fn longest_stride(context: &Context) -> u64 {
 /// If a pass finds more beyond the exponents of its rank's own scan, the caller has changed the values since.
 pub(super) fn most_outliers(context: &Context) -> usize {
     (128 * longest_stride(context)) as usize
+}
+
+fn float(values: Values, at: usize) -> Option<f64> {
+    match values {
+        Values::F32(all) => all.get(at).map(|&value| value.into()),
+        Values::F64(all) => all.get(at).copied(),
+        _ => None,
+    }
+}
+
+/// Exponents that have taken in none of these values, but know from a few of them which are usual.
+pub(super) fn glance(values: Values) -> Exponents {
+    let (mut exponents, count) = (Exponents::default(), values.shape().1);
+    let word = |nth: usize| float(values, nth * (count / GLANCED_VALUES).max(1)).map_or(0, f64::to_bits);
+    exponents.expect(&mut std::array::from_fn::<_, GLANCED_VALUES, _>(word));
+    exponents
 }
 
 /// Shows `observer` a quantum of the writes, from `first` on. Gives the first of the next quantum, if any is left.
@@ -36,16 +54,12 @@ pub(super) fn scan(
         let stride = longest_stride(context).min((values / FEWEST_STRIDES) as u64).max(1);
         let places =
             (0..values).step_by(stride as usize).map(|at| at + (mix(salt ^ at as u64) % stride) as usize);
-        let value = |at: usize| match writes.values {
-            Values::F32(all) => all.get(at).map(|&value| value.into()),
-            Values::F64(all) => all.get(at).copied(),
-            _ => None,
-        };
         // An infinity or a NaN takes no digits.
         places
-            .filter_map(value)
+            .filter_map(|at| float(writes.values, at))
             .filter(|it| it.is_finite())
             .for_each(|it| exponents.add_all(&[it.to_bits()]));
+        exponents.extrapolate(stride);
     }
     Ok((end < count).then_some(end))
 }

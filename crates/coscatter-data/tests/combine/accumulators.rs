@@ -3,7 +3,7 @@
 use crate::any_route::scatter;
 use crate::values::{OPS, TYPES, config, drained, entries, entries_of, loaded, terms, with_each_simd};
 use coscatter_base::{Op, Type, mix};
-use coscatter_data::combine::{Accumulator, Block, Element, Run, slot_bytes};
+use coscatter_data::combine::{Accumulator, Block, Element, NEW_SLOT_BYTES, Run, Scale, slot_bytes};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -346,5 +346,33 @@ proptest! {
             run
         });
         prop_assert_eq!(together, singly);
+    }
+}
+
+#[test]
+fn a_pinned_table_takes_sums_of_its_values_in_limbs_and_any_others_exactly() {
+    for (ty, lowest) in [(Type::F64, 1), (Type::F64, 1000), (Type::F64, 1990), (Type::F32, 1000)] {
+        let fields = lowest as u16..=lowest as u16 + 28;
+        let signed = |(slot, word): (u32, u64)| (slot, word | u64::from(mix(word).is_multiple_of(4)) << 63);
+        // Sums of up to 2^18 usual values; so many of the largest that limbs overflow; a few of any size; and many.
+        let usual = [spread(40, lowest, 29), spread(4, lowest + 29, 18)].concat();
+        let overflowing =
+            Vec::from_iter(spread(1, lowest + 47, 1).into_iter().map(|(slot, word)| (slot % 3, word)));
+        let parts = [usual, overflowing, spread(1, 1, 2040)[..100].to_vec(), spread(30, 1, 2040)];
+        for count in 1..=parts.len() {
+            let writes = Vec::from_iter(parts[..count].concat().into_iter().map(signed));
+            let (mut table, mut run) = (loaded(Op::Sum, ty, SLOTS, &[]), Run::default());
+            assert!(table.pin(Scale::for_all(&fields).unwrap()));
+            writes.chunks(100).for_each(|page| table.add(&entries(page)).unwrap());
+            assert!(count > 1 || table.bytes() <= NEW_SLOT_BYTES * SLOTS);
+            assert!(count > 3 || table.bytes() <= (NEW_SLOT_BYTES + 4) * SLOTS, "{}", table.bytes());
+            let mut unpinned = loaded(Op::Sum, ty, SLOTS, &writes);
+            assert!(!unpinned.pin(Scale::for_all(&fields).unwrap()));
+            table.finish(&mut run);
+            let terms = |slot| Vec::from_iter(writes.iter().filter(|it| it.0 == slot).map(|it| it.1));
+            for (&slot, &word) in run.slots.iter().zip(&run.words).take(120) {
+                assert_eq!(word, crate::reference::combine(Op::Sum, ty, &terms(slot)), "{lowest}, {count}");
+            }
+        }
     }
 }

@@ -10,14 +10,18 @@ use super::wide::round_to_f32;
 use crate::combine::element::SIGN;
 use crate::combine::touched::signs;
 use coscatter_base::Type;
+use std::ops::RangeInclusive;
 
 /// The high limb, and the low one.
 pub type Limbs = [i64; 2];
 
 const LOW_BITS: i32 = 44;
 const LOW_MASK: i64 = (1 << LOW_BITS) - 1;
-/// A term must be below so many bits of units. Doubles of 31 binades then always fit.
+/// A term must be below so many bits of units. Doubles of [`LIMB_BINADES`] then always fit.
 const TERM_BITS: i32 = 84;
+pub const LIMB_BINADES: u16 = TERM_BITS as u16 - 52;
+/// A term may be so many bits larger, if it is [added the slow way](Scale::split_large).
+pub const LIMB_SPARE_BITS: u16 = 16;
 /// A low limb is full from this bit on. A term adds at least 2^43 to it, so until then it has had under 2^17.
 const FULL_BIT: i32 = 60;
 /// How many more terms a full slot can take before it carries.
@@ -25,13 +29,17 @@ pub const MOST_UNCHECKED_TERMS: usize = 1 << 16;
 const CARRIED_BITS: i32 = 102;
 const _: () = assert!(TERM_BITS + (FULL_BIT - (LOW_BITS - 1)) + 1 == CARRIED_BITS);
 
+const _: () = assert!(TERM_BITS + LIMB_SPARE_BITS as i32 + 2 == CARRIED_BITS);
+/// The unit is no less than the least double, and the greatest constant of `parts` is finite.
+const TOPS: RangeInclusive<i32> = TERM_BITS - 51..=2046 + TERM_BITS - 104;
+
 /// How many terms decide a scale.
 pub(super) const SAMPLE: usize = 15;
 
 /// The term zero, which only marks its slot as touched.
 pub const ZERO_TERM: Limbs = [-1, 1 << LOW_BITS];
 
-/// What a table's unit is worth. It is private to the table, and a bad one costs only time.
+/// What a table's unit is worth. A bad one costs only time and memory.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Scale {
     /// Adding one of these to a term leaves that limb's digits in the low bits of the sum.
@@ -65,8 +73,14 @@ impl Scale {
         }
         sample[..count].sort_unstable();
         let top = (sample[..count].last()? + 8).min(sample[count / 2] + 16);
-        // The unit is no less than the least double, and the greatest constant of `parts` is finite.
-        Some(Scale::below(top.clamp(TERM_BITS - 51, 2046 + TERM_BITS - 104)))
+        Some(Scale::below(top.clamp(*TOPS.start(), *TOPS.end())))
+    }
+
+    /// One that all doubles fit whose exponents have these fields, with as much room above them as is of any use.
+    pub fn for_all(fields: &RangeInclusive<u16>) -> Option<Scale> {
+        let (least, greatest) = (i32::from(*fields.start()), i32::from(*fields.end()));
+        let top = (least + i32::from(LIMB_BINADES)).min(greatest + 16).max(*TOPS.start());
+        (top > greatest && TOPS.contains(&top)).then(|| Scale::below(top))
     }
 
     /// The double whose last place is the unit, and the one that terms stay below.
@@ -83,6 +97,15 @@ impl Scale {
         let [high, low] = self.offsets();
         let limbs = [(upper.to_bits() as i64).wrapping_sub(high), (lower.to_bits() as i64).wrapping_sub(low)];
         (limbs, (lower - self.low == rest) & (term.abs() < self.limit))
+    }
+
+    /// What a term adds to its slot, if it is up to [`LIMB_SPARE_BITS`] too large to be [`split`](Self::split). The slot must then [`carry`].
+    pub(super) fn split_large(self, term: f64) -> Option<Limbs> {
+        let size = (term / self.limit).abs();
+        (1.0..f64::from(1 << LIMB_SPARE_BITS)).contains(&size).then(|| {
+            let units = (term / self.limit * (1u128 << TERM_BITS) as f64) as i128;
+            [(units >> LOW_BITS) as i64 + ZERO_TERM[0], (units as i64 & LOW_MASK) + ZERO_TERM[1]]
+        })
     }
 
     /// What is taken from the bits of the two sums in [`split`](Self::split).

@@ -3,6 +3,9 @@
 //! A slot is two integer `limbs`, under a scale that the table takes from its first terms. The few terms that do not fit
 //! are listed. If many do not, all are while the list has room. Then the table turns into `planes` of digits, in the same memory and more, until it is emptied.
 //!
+//! A table may be *pinned* to a scale that suits all the usual values of a round. It then takes their sums into its limbs too, and
+//! turns into planes only once its list is as large as those. So its memory follows the rare terms alone.
+//!
 //! Invariant: a slot's sum is exactly its limbs or digits, plus its terms in the list, plus its infinities.
 
 pub(super) mod limbs;
@@ -33,6 +36,8 @@ const SLOTS_A_LISTED_TERM: usize = 4;
 const WIDENING_RATIO: usize = 32;
 /// A slot's share of the list, and its bits in five bitmaps, rounded up.
 pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
+/// What a listed term takes, in a list that grows by half.
+pub const LISTED_WORD_BYTES: usize = size_of::<Listed>() / 2 * 3;
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
     BASE_SLOT_BYTES + planes_for(span_bits) * size_of::<i64>()
@@ -66,6 +71,7 @@ pub(super) struct ExactSum {
     ty: Type,
     /// None until a term needs one.
     scale: Option<Scale>,
+    is_pinned: bool,
     /// While they are closed, their memory holds the limbs.
     planes: Planes,
     list: Vec<Listed>,
@@ -89,6 +95,7 @@ impl ExactSum {
         Ok(ExactSum {
             ty,
             scale: None,
+            is_pinned: false,
             planes: Planes::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>())?,
             list,
             is_listed: false,
@@ -102,11 +109,15 @@ impl ExactSum {
 
     /// Makes room in a slot whose limbs are full. A sum that has outgrown them is set aside.
     fn carry(&mut self, slot: usize) -> Result<(), NoMemory> {
-        if self.planes.is_open() {
-            return Ok(());
+        match self.planes.is_open() || !limbs::is_full(self.planes.limbs()[slot][1]) {
+            true => Ok(()),
+            false => self.carry_now(slot),
         }
+    }
+
+    fn carry_now(&mut self, slot: usize) -> Result<(), NoMemory> {
         let (scale, sum) = (self.scale(), &mut self.planes.limbs()[slot]);
-        if limbs::is_full(sum[1]) && limbs::carry(sum) {
+        if limbs::carry(sum) {
             for part in scale.parts(std::mem::replace(sum, ZERO_TERM)) {
                 self.set_aside(slot, part.to_bits())?;
             }
@@ -203,9 +214,16 @@ impl ExactSum {
             *negative |= u64::from(term != f64::INFINITY) << (slot % 64);
             return Ok(());
         }
-        if self.list.len() >= (self.writes / WIDENING_RATIO).clamp(16, self.list_room())
-            && self.planes.can_open()
-        {
+        let is_pinned = self.is_pinned && self.has_limbs();
+        if is_pinned && let Some(term) = self.scale().split_large(f64::from_bits(word)) {
+            limbs::add(&mut self.planes.limbs()[slot], term);
+            return self.carry_now(slot);
+        }
+        let most_listed = match is_pinned {
+            true => slots * self.planes.allowed.len() * size_of::<i64>() / LISTED_WORD_BYTES,
+            false => (self.writes / WIDENING_RATIO).clamp(16, self.list_room()),
+        };
+        if self.list.len() >= most_listed && self.planes.can_open() {
             self.widen()?;
         }
         if !self.planes.is_open() || !self.planes.add(slot, word) {
@@ -260,6 +278,7 @@ impl ExactSum {
             }
             self.add_to_planes((&slots[..count], &words[..count]))?;
         }
+        self.list.shrink_to(self.list_room());
         Ok(())
     }
 
@@ -281,7 +300,7 @@ impl ExactSum {
     /// Begins again, once every limb, digit and mark is zero.
     fn reset(&mut self) {
         self.planes.close();
-        self.is_listed = false;
+        (self.is_listed, self.is_pinned) = (false, false);
         self.list.clear();
         self.list.shrink_to(self.list_room());
         (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
@@ -290,6 +309,12 @@ impl ExactSum {
     pub(super) fn confine(&mut self, places: &Range<u32>) {
         let first = places.start as usize / DIGIT_BITS;
         self.planes.allowed = first..DIGITS.min(first + planes_for(places.end - places.start));
+    }
+
+    /// Whether it is pinned to `scale`, as it will be unless it has terms of another.
+    pub(super) fn pin(&mut self, scale: Scale) -> bool {
+        self.is_pinned |= self.scale.is_none() && self.has_limbs();
+        self.is_pinned && *self.scale.get_or_insert(scale) == scale
     }
 
     /// Whether its slots are limbs of that scale, which it takes if it has none yet.

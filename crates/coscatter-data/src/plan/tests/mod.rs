@@ -3,6 +3,7 @@
 mod balance;
 mod jobs;
 mod level;
+mod open_blocks;
 mod routing;
 mod sampling;
 pub mod tidewater;

@@ -18,6 +18,12 @@ enum Target {
 }
 
 impl Open {
+    /// Whether it alone has more rare values than are expected of a merger.
+    pub(super) fn has_outgrown(&self, context: &Context) -> bool {
+        let budget = &context.budget;
+        self.bytes() as u64 > self.bucket.slots() as u64 * budget.slot_bytes + budget.rare_bytes / 2
+    }
+
     /// Takes a step towards having its spilled sums in its table. `run` is scratch.
     pub(super) fn read_back(
         &mut self,
@@ -35,10 +41,29 @@ impl Open {
 }
 
 impl Merger {
+    /// Must follow each addition. Gives the effort.
+    pub(super) fn keep_to_room(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+    ) -> Result<usize, ExchangeError> {
+        let (budget, mut effort) = (&context.budget, 0);
+        let sums = |merger: &Merger| merger.held_bytes - merger.waiting_bytes;
+        self.has_outgrown |= sums(self) > budget.most_merger_bytes;
+        let most = budget.most_merger_bytes - if self.has_outgrown { budget.widening_bytes } else { 0 };
+        if sums(self) + tools.accumulators.bytes().saturating_sub(context.idle_table_bytes()) > most {
+            tools.accumulators.free_mergers_spares();
+        }
+        while sums(self) > most {
+            effort += self.pack(context, tools)?;
+        }
+        Ok(effort)
+    }
+
     /// Packs the bucket that gains most by it, or spills the largest once the packed sums alone have nearly filled the room. Gives the effort.
     ///
     /// A log counts twice, or it would have to outgrow the tables, and the least shortage would do away with them all.
-    pub(super) fn pack(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
+    fn pack(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
         let unpacked_bytes: usize = self.open.values().map(Open::unpacked_bytes).sum();
         let has_room_for_logs = unpacked_bytes > context.budget.most_merger_bytes / PARTS_OF_ROOM_A_LOG;
         let (target, gain): (_, fn(&Open) -> usize) = if has_room_for_logs && !tools.spill.is_used() {

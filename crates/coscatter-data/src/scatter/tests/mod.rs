@@ -8,6 +8,7 @@ mod lagging;
 mod local;
 mod on_demand;
 mod passes;
+mod rare_values;
 mod turns;
 mod views;
 
