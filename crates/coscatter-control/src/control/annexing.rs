@@ -199,11 +199,12 @@ impl Control {
             else {
                 continue;
             };
-            let members = members.unwrap_or_default();
             let labels = blocks.iter().filter_map(|(_, label)| Some(decode_state(label).ok()?.0));
             let (memory, other_labels) = Memory::recall(saved, labels.collect());
-            let (origin, blocks) =
-                (members.origin(&memory, &location), Vec::from_iter(blocks.iter().map(|it| it.0)));
+            // Only a state names a timeline. Without one, the labels' epochs and commits show whose blocks these are.
+            let origin = members.as_ref().map(|it| it.origin(&memory, &location)).unwrap_or_default();
+            let (members, blocks) =
+                (members.unwrap_or_default(), Vec::from_iter(blocks.iter().map(|it| it.0)));
             blocks.iter().for_each(|&id| attempt.inventory.add_block(id));
             let is_extra =
                 |&owner: &Rank| topology.holders(owner).all(|it| it != mail.me) && reported.insert(owner);

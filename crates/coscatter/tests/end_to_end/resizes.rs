@@ -222,6 +222,45 @@ fn copies_of_the_stores_do_not_resize_until_they_are_restored() {
 }
 
 #[test]
+fn a_job_that_was_once_restored_changes_its_places_without_one_ranks_state() {
+    for (places, resize) in [("aabbcc", true), ("ac", true), ("bac", false)] {
+        for is_damaged in [false, true] {
+            let machines = machines_after("abc");
+            let folders = ["a", "b", "c"].map(|it| machines.0.path().join(it));
+            coscatter::restore_stores(&folders, "again").unwrap();
+            machines.run("abc", false, |world| step(world, 1));
+            let files = fs::read_dir(folders[1].join("rank-1")).unwrap().map(|it| it.unwrap());
+            for state in files.filter(|it| it.file_name().to_string_lossy().starts_with("state")) {
+                match is_damaged {
+                    true => {
+                        fs::write(state.path(), vec![0; state.metadata().unwrap().len() as usize]).unwrap()
+                    }
+                    false => fs::remove_file(state.path()).unwrap(),
+                }
+            }
+            machines.run(places, resize, |world| step(world, 2));
+            machines.run(places, false, |world| step(world, 3));
+        }
+    }
+}
+
+#[test]
+fn a_stateless_store_of_the_original_job_does_not_pass_for_the_restored_jobs() {
+    let machines = machines_after("abc");
+    ["ax", "by", "cz"].into_iter().for_each(|names| machines.copy(&names[..1], &names[1..]));
+    coscatter::restore_stores(&["x", "y", "z"].map(|it| machines.0.path().join(it)), "copy").unwrap();
+    machines.run("xyz", false, |world| step(world, 1));
+    machines.run("abc", false, |world| (1..3).for_each(|nth| step(world, nth)));
+    let files = fs::read_dir(machines.0.path().join("b/rank-1")).unwrap().map(|it| it.unwrap());
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with("state"))
+        .for_each(|it| fs::remove_file(it.path()).unwrap());
+    let stop = machines.refusal("bxzz", true);
+    assert!(matches!(stop, Stop::Forked { .. }), "{stop}");
+    machines.run("xyz", false, |world| step(world, 2));
+}
+
+#[test]
 fn survivors_shrink_in_place_though_one_leaves_the_old_world_late() {
     let machines = Machines(tempdir().unwrap());
     each(machines.configs("aaaaa", false), |mut config| {
