@@ -110,6 +110,33 @@ def test_a_job_resumes_on_its_spares_though_the_hosts_that_they_replaced_start_t
     job.finish(replaced=["m1", "m2"])
 
 
+@pytest.mark.parametrize("late", ["s0-3", "s1"])
+def test_a_job_that_has_asked_its_spares_for_ranks_resumes_with_all_of_them(job, late):
+    job.start([2] * 5)
+    for lost, spare in [("m1", "s0"), ("m2", "s1")]:
+        job.spare(spare)
+        job.kill(lost)
+        placed = job.goes_on()
+    job.kill(*set(placed))
+    for name in ["m1", "m2"]:
+        shutil.rmtree(job.folder / name)
+    holds = {it: job.touch(f"hold-{it}") for it in ["s0-2", "s0-3", "s1-4", "s1-5"]}
+    seen, starts = len(job.events("step")), len(job.events("start"))
+    for node in range(5):
+        job.boot(node)
+    job.hear("m0", "for any machine that had taken over")
+    for name in ["s0", "s1"]:
+        job.launch(name, "--spare")
+    job.wait(lambda: len(job.events("start")) == starts + 14, "the spares start their ranks")
+    for name in [it for it in holds if not it.startswith(late)]:
+        holds.pop(name).unlink()
+    job.wait(lambda: job.events("step")[seen:] or "on the last stores" in job.said("m0"), "enough stores")
+    for hold in holds.values():
+        hold.unlink()
+    assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["hosts"] == placed
+    job.finish()
+
+
 def test_a_spare_ends_with_the_job_though_one_of_its_ranks_has_loaded_too_late(job):
     job.start([2] * 5)
     for lost, spare in [("m1", "s0"), ("m2", "s1")]:

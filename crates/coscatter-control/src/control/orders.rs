@@ -80,6 +80,7 @@ impl Control {
         heirs
             .ask_for_commits(now, (&all, &roster), last)
             .or_else(|| heirs.put_off(now, (&all, &roster), last, step == Step::Look))
+            .or_else(|| heirs.await_starts(now, (&all, &roster), last))
             .or(Some(order))
     }
 }

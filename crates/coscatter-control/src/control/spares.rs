@@ -79,9 +79,7 @@ impl Control {
                     && self.directory.newcomer(*rank).is_none()
             };
             let wanted = Vec::from_iter(ranks.iter().copied().filter(is_wanted));
-            if !wanted.is_empty() {
-                self.vacancies.heirs.expect();
-            }
+            self.vacancies.heirs.note_starts(mail.now, offer, &ranks, !wanted.is_empty());
             let missing = self.directory.missing();
             ranks.retain(|it| missing.contains(it));
             reply.note_absent(offer, &ranks, &wanted);

@@ -4,7 +4,9 @@
 //! superseded until the successor has caught up. So a move that fails leaves no rank without a launcher.
 
 use super::leases::MAX_MOVES;
-use super::offer::{Cause, Ending, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict};
+use super::offer::{
+    Cause, Ending, Move, Offer, Process, Progress, Purpose, Reply, Succession, Verdict, is_of_machine,
+};
 use coscatter_base::{Rank, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -31,7 +33,7 @@ pub enum Duty {
 /// The leases of one launcher.
 pub struct Leaseholder {
     offer: Offer,
-    /// The name of its host. Those of its pretend hosts go on with a hyphen.
+    /// The name of its host.
     host: String,
     /// When the lease of each taken move ends.
     ends: BTreeMap<u64, Time>,
@@ -114,12 +116,13 @@ impl Leaseholder {
             Succession::Absent | Succession::Wanted => return,
         };
         if sent >= *self.failed_since.entry(rank).or_insert(now) + patience {
+            if succession == Succession::Absent {
+                return self.take_back([rank].into());
+            }
             let stopped = self.offer.stopped.iter().find(|it| it.rank() == rank).cloned();
             self.forget(rank);
-            if succession == Succession::Failed {
-                self.abandoned.insert(rank);
-                self.offer.retaken.extend(stopped);
-            }
+            self.abandoned.insert(rank);
+            self.offer.retaken.extend(stopped);
             self.duties.push_back(Duty::TakeBack(rank));
         }
     }
@@ -132,6 +135,7 @@ impl Leaseholder {
     fn take_back(&mut self, ranks: BTreeSet<Rank>) {
         for rank in ranks {
             self.forget(rank);
+            self.offer.retaken.push(Process::OnHost(rank, self.host.clone(), None));
             self.duties.push_back(Duty::TakeBack(rank));
         }
     }
@@ -248,8 +252,6 @@ impl Leaseholder {
     }
 
     fn hear_progress(&mut self, sent: Time, id: u64, progress: &Progress) {
-        let is_ours =
-            |host: &str| host.strip_prefix(&self.host).is_some_and(|it| it.is_empty() || it.starts_with('-'));
         match progress {
             Progress::Unclaimed if self.is_new(id) => _ = self.give_back(id, Ending::Lapsed),
             Progress::Unclaimed => {}
@@ -258,7 +260,7 @@ impl Leaseholder {
                 self.ends.entry(id).and_modify(|end| *end = sent.saturating_add(*left).max(*end));
             }
             Progress::Filled => self.finish(id),
-            Progress::FilledInPlace(host) if is_ours(host) => self.finish(id),
+            Progress::FilledInPlace(host) if is_of_machine(host, &self.host) => self.finish(id),
             Progress::FilledInPlace(_) => self.lose(id, Ending::Lapsed),
             Progress::Revoked(why) => self.lose(id, *why),
         }

@@ -26,7 +26,8 @@ pub struct Offer {
     pub has_commits: bool,
     /// The digest of the name of the world whose commits those are, if that is certain.
     pub world: Option<u64>,
-    /// The stopped processes whose ranks it has started again, until these have joined.
+    /// The ranks that it has started again, until these have joined. In a running job it names their stopped processes,
+    /// and for a job that is starting again the new ones.
     pub retaken: Vec<Process>,
 }
 
@@ -206,6 +207,11 @@ pub(super) enum Succession {
     Absent,
     /// The job is starting again, and cannot go on from the store that its process of that rank has.
     Wanted,
+}
+
+/// Whether `host` is the name of that `machine`, or of one of its pretend hosts, which go on with a hyphen.
+pub(super) fn is_of_machine(host: &str, machine: &str) -> bool {
+    host.strip_prefix(machine).is_some_and(|it| it.is_empty() || it.starts_with('-'))
 }
 
 impl Offer {

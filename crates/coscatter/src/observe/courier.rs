@@ -197,7 +197,8 @@ impl Courier {
             .enumerate()
             .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
         let seeds = (self.has_lost_epoch() || offer.has_commits).then_some(&self.seeds).into_iter().flatten();
-        let others = self.founder.iter().filter(|_| !offer.stopped.is_empty()).chain(&self.neighbour);
+        let is_heir = !offer.stopped.is_empty() || !offer.retaken.is_empty();
+        let others = self.founder.iter().filter(|_| is_heir).chain(&self.neighbour);
         for &address in voters.map(|(_, voter)| voter).chain(seeds).chain(others) {
             if !self.asked.contains(&address) {
                 let (tell, key, offer, sent) =
