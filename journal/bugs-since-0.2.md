@@ -145,6 +145,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A spare of the last case stopped the next](bug-last-cases-spare-stops-the-next.md)
 - [A job stalled when its last seed's host was a spare](bug-last-seed-host-is-a-spare.md)
 - [A script's last try was refused its store after check runs](bug-last-try-after-a-check.md)
+- [Spares that a resuming job had asked for shut out most of its voters](bug-late-heirs-oust-the-voters.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
 - [A spare did not end with its job, since one of its ranks had loaded too late](bug-late-rank-outlives-the-close.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
@@ -229,6 +230,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [`restore` hung when one copy gave EIO and the other's holder was dead](bug-restore-hangs-on-read-error.md)
 - [`store restore` reported success before the blocks were on the disk](bug-restore-not-durable.md)
 - [Python: a restore into some fields overwrote the others](bug-restore-overwrites-other-fields.md)
+- [A job that had once been restored did not resize without one rank's state](bug-restored-job-without-one-state.md)
 - [A job that had used spares and an absorber did not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [Python's `halo.resume(v)` merged the round of `u` into `v`](bug-resume-takes-another-fields-round.md)
