@@ -333,9 +333,9 @@ impl JobConfig {
         ranks >= self.size.div_ceil(2)
     }
 
-    /// The most values in a batch of a read. Two are in hand at once, of 12 bytes a value, with room to grow.
+    /// The most values in a batch of a read. Two are in hand at once, of 16 bytes a value and room to grow, beside a table of 6.
     pub fn read_batch_values(&self) -> usize {
-        (self.share(1) / 40).min(1 << 20)
+        (self.share(1) / 48).min(1 << 20)
     }
 
     /// The size of a checkpoint's records.

@@ -1,18 +1,21 @@
-//! Reads any rank's cells of a result. The caller's thread looks up its own, and radix-partitions the others by owner, a batch at a time.
+//! Reads any rank's cells of a result. The caller's thread looks up its own, and asks for each of the others once, a batch at a time.
 //!
 //! The engine fetches one batch while the caller makes the next. It takes in a batch at one go, so a long one would make its rank seem dead.
+
+mod batch;
+mod repeats;
 
 use crate::api::input::Index;
 use crate::api::scattered::Scattered;
 use crate::error::{Error, Result};
 use crate::os::spare::{SMALL_BYTES, make_room};
 use crate::progress::engine::lacking_bytes;
-use crate::progress::requests::{InCallback, Permit, ReadBuffers, RequestQueue};
+use crate::progress::requests::{InCallback, Permit, ReadRoom, ReadTable};
+use batch::Batch;
 use coscatter_base::{BadInput, Cells, Layout, Rank};
-use coscatter_core::node::{Answer, Request, Ticket};
+use coscatter_core::node::{Answer, Request};
 use coscatter_data::combine::{Element, Lookup};
-use coscatter_os::cpu::prefetch;
-use std::collections::TryReserveError;
+use repeats::{END, Indices, Output, Repeats};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -29,12 +32,15 @@ const STUCK: Duration = Duration::from_millis(250);
 const FEW_VALUES: usize = 4096;
 /// How often a read may go over its cells. See [`Scattered::bands`].
 const MOST_BANDS: usize = 64;
-/// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
-const AHEAD: usize = 16;
+/// The table of distinct cells has one for so many values of a batch.
+const VALUES_A_TABLED_CELL: usize = 4;
+/// A link has 32 bits, so a longer read is cut into such parts.
+const MOST_POSITIONS: usize = 1 << 31;
 
 impl<T: Element> Scattered<T> {
     /// The values that this round gave to any cells, in the order asked. Not collective.
     ///
+    /// A cell that repeats is asked for once, unless so few repeat that finding them would cost more.
     /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
     /// Threads that read at once share one part of the budget, so long reads take turns, or go in small steps.
     ///
@@ -74,8 +80,9 @@ impl<T: Element> Scattered<T> {
     ) -> Result<()> {
         let layout = self.read_layout();
         self.check_room()?;
-        let (count, width) = (layout.checked_count(cells).map_err(|it| self.unfit(it))?, layout.components());
-        if out.len() != count * width as usize {
+        let (count, width) =
+            (layout.checked_count(cells).map_err(|it| self.unfit(it))?, layout.components() as usize);
+        if out.len() != count * width {
             return Err(Error::Usage(format!(
                 "there is room for {} values, not {count} x {width}",
                 out.len()
@@ -88,45 +95,37 @@ impl<T: Element> Scattered<T> {
             .requests
             .roster()
             .map_or(0, |roster| roster.member_infos()[0].job_config.read_batch_values());
-        let [wide, narrow] =
-            [whole, whole / NARROW_PART].map(|values| (values.min(most_values) / width as usize).max(1));
+        let [wide, narrow] = [whole, whole / NARROW_PART].map(|values| values.min(most_values).max(width));
         // Beside its two batches, a read has a vector for each owner, which takes as much as three values.
-        let permits = (whole / (2 * narrow * width as usize + 3 * layout.ranks())).max(2);
+        let permits = (whole / (2 * narrow + 3 * layout.ranks())).max(2);
         let time_left = || self.requests.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
-        let (mut permit, most) = match (count > narrow).then(|| self.wide_permit(time_left())).flatten() {
+        let (mut permit, most) = match (out.len() > narrow).then(|| self.wide_permit(time_left())).flatten() {
             Some(permit) => (permit, wide),
             None => {
                 let permit = self.requests.narrow_reads.take(permits, time_left().unwrap_or(Duration::MAX));
                 (permit.ok_or_else(|| self.not_begun(cells))?, narrow)
             }
         };
-        let in_band = |band: Range<u64>| pieces(count, PIECE.min(most)).zip(std::iter::repeat(band));
-        let (own, mut pieces) =
-            (self.block.lookup(out.len()), self.bands(out.len()).flat_map(in_band).peekable());
-        let [mut batch, mut earlier] =
-            permit.held.each_mut().map(|buffers| Batch::new(&self.requests, buffers));
-        loop {
-            self.requests.wide_batches.fetch_add(u64::from(most == wide), Relaxed);
-            // A vector that is never quite freed grows where it began, and not in the arena of each thread in turn.
-            batch
-                .make_runs(layout.ranks(), usize::from(most == wide))
-                .map_err(|_| self.no_memory(SMALL_BYTES))?;
-            while let Some((piece, band)) = pieces.next_if(|(piece, _)| batch.len() + piece.len() <= most) {
-                self.sift((cells, piece, band), (&own, out), &mut batch)?;
+        let ReadRoom { batches, table } = &mut permit.held;
+        // Even a read of no cells finds out whether the round has expired.
+        for first in (0..count.max(1)).step_by(MOST_POSITIONS) {
+            let values = &mut out[first * width..count.min(first + MOST_POSITIONS) * width];
+            let [batch, earlier] = batches.each_mut().map(|buffers| Batch::new(&self.requests, buffers));
+            let indices = Indices { cells, layout, first_index: self.first_index(), first };
+            let (out, is_wide) = (Output { values, width }, most == wide);
+            Read {
+                result: self,
+                indices,
+                out,
+                batch,
+                earlier,
+                most: most / width,
+                is_wide,
+                time_left: &time_left,
             }
-            self.check_room()?;
-            // Even if all cells are this rank's, only the engine knows whether the round has expired.
-            let asked = std::mem::take(&mut batch.buffers.runs);
-            batch.ticket =
-                Some(self.requests.open(|ticket| Request::Read(ticket, self.record, layout.clone(), asked))?);
-            if pieces.peek().is_none() {
-                self.receive(&mut earlier, time_left(), out)?;
-                return self.receive(&mut batch, time_left(), out);
-            }
-            self.requests.wake_engine();
-            self.receive(&mut earlier, time_left(), out)?;
-            std::mem::swap(&mut batch, &mut earlier);
+            .run(table, most / VALUES_A_TABLED_CELL)?;
         }
+        Ok(())
     }
 
     /// The ranges of cells that a read of so many `values` asks for, one after the other.
@@ -141,7 +140,7 @@ impl<T: Element> Scattered<T> {
     }
 
     /// Waits for whole batches, but not behind a read that is stuck at an absent owner, nor for over half of the time left.
-    fn wide_permit(&self, time_left: Option<Duration>) -> Option<Permit<'_, [ReadBuffers; 2]>> {
+    fn wide_permit(&self, time_left: Option<Duration>) -> Option<Permit<'_, ReadRoom>> {
         let (began, patience) = (Instant::now(), time_left.map_or(Duration::MAX, |left| left / 2));
         loop {
             let (batches, left) =
@@ -184,141 +183,141 @@ impl<T: Element> Scattered<T> {
         }
         Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
     }
+}
 
-    /// Reads those cells of a piece that are this rank's, and adds the others to the batch if they lie in the band.
+/// A read that has its permit.
+struct Read<'a, T> {
+    result: &'a Scattered<T>,
+    indices: Indices<'a>,
+    out: Output<'a, T>,
+    /// The batch that is being made, the one that is being fetched, and the most cells in each.
+    batch: Batch<'a>,
+    earlier: Batch<'a>,
+    most: usize,
+    is_wide: bool,
+    time_left: &'a dyn Fn() -> Option<Duration>,
+}
+
+impl<T: Element> Read<'_, T> {
+    fn run(mut self, table: &mut ReadTable, most_tabled: usize) -> Result<()> {
+        let (result, values) = (self.result, self.out.values.len());
+        let (count, own) = (values / self.out.width, result.block.lookup(values));
+        let block =
+            if result.stored_layout.is_none() { result.layout().block(result.rank.index()) } else { 0..0 };
+        let mut repeats =
+            Repeats::new(table, count, most_tabled).map_err(|_| result.no_memory(32 * most_tabled))?;
+        let are_rare = repeats.are_rare(self.indices, count, &block).map_err(|it| result.unfit(it))?;
+        self.begin_batch()?;
+        for band in result.bands(values) {
+            for piece in pieces(count, PIECE) {
+                self.sift((piece, &band), (&own, &block), (!are_rare).then_some(&mut repeats))?;
+            }
+            loop {
+                self.ask(repeats.chains())?;
+                if !repeats.advance(self.indices, &mut self.out).map_err(|it| result.unfit(it))? {
+                    break;
+                }
+            }
+        }
+        // Even if all cells are this rank's, only the engine knows whether the round has expired.
+        self.send()?;
+        self.receive()?;
+        self.receive()
+    }
+
+    /// Reads those cells of a piece that are this rank's. The others, if they lie in the band, go to `repeats`, or else into batches.
     fn sift(
-        &self,
-        (cells, piece, band): (Cells, Range<usize>, Range<u64>),
-        (own, out): (&Lookup<T>, &mut [T]),
-        batch: &mut Batch,
+        &mut self,
+        (piece, band): (Range<usize>, &Range<u64>),
+        (own, block): (&Lookup<T>, &Range<u64>),
+        repeats: Option<&mut Repeats>,
     ) -> Result<()> {
-        let block = if self.stored_layout.is_none() { self.layout().block(self.rank.index()) } else { 0..0 };
-        let width = self.layout().components() as usize;
-        let numbers = &mut [0; PIECE][..piece.len()];
-        self.read_layout()
-            .number(cells, self.first_index(), piece.start, numbers)
-            .map_err(|it| self.unfit(it))?;
-        // Whose a cell is can be a coin toss, so there is no branch: this rank's are listed from the front, and others from the back.
-        let (order, mut front, mut back) = (&mut [0_u16; PIECE][..piece.len()], 0, piece.len());
+        self.result.requests.wide_batches.fetch_add(self.is_wide.into(), Relaxed);
+        let (width, numbers) = (self.out.width, &mut [0; PIECE][..piece.len()]);
+        self.indices.number(piece.start, numbers).map_err(|it| self.result.unfit(it))?;
+        // Whose a cell is can be a coin toss, so there is no branch.
+        let ([mut mine, mut others], mut counts) = ([[0_u32; PIECE]; 2], [0; 2]);
         for (nth, &cell) in numbers.iter().enumerate() {
             let is_own = cell.wrapping_sub(block.start) < block.end - block.start;
             let is_wanted = cell.wrapping_sub(band.start) < band.end - band.start;
-            (order[front], order[back - 1]) = (nth as u16, nth as u16);
-            (front, back) = (front + usize::from(is_own), back - usize::from(!is_own & is_wanted));
+            (mine[counts[0]], others[counts[1]]) = (nth as u32, nth as u32);
+            counts = [counts[0] + usize::from(is_own), counts[1] + usize::from(!is_own & is_wanted)];
         }
-        let (mine, others) = (&order[..front], &order[back..]);
-        // The batch could otherwise take the last bytes, and leave the engine none for its messages.
-        if (batch.len() * width..(batch.len() + others.len()) * width).contains(&FEW_VALUES)
-            && let Some(bytes) =
-                self.requests.roster().and_then(|roster| lacking_bytes(&roster.member_infos()[0].job_config))
-        {
-            return Err(self.no_memory(bytes));
-        }
-        batch
-            .add(self.read_layout(), (piece.start, numbers), others)
-            .map_err(|_| self.no_memory(2 * size_of::<u64>() * (batch.len() + others.len())))?;
+        let (mine, others) = (&mine[..counts[0]], &mut others[..counts[1]]);
+        let place = |at: usize| (numbers[mine[at] as usize] - block.start) * width as u64;
+        let out = &mut self.out.values[piece.start * width..];
         for component in 0..width {
-            let place =
-                |at: usize| (numbers[usize::from(mine[at])] - block.start) * width as u64 + component as u64;
-            let out = &mut out[piece.start * width + component..];
-            own.for_each(mine.len(), place, |at, value| out[usize::from(mine[at]) * width] = value);
+            let take = |at: usize, value| out[mine[at] as usize * width + component] = value;
+            own.for_each(mine.len(), |at| place(at) + component as u64, take);
+        }
+        if let Some(repeats) = repeats {
+            for &nth in &*others {
+                let position = piece.start as u32 + nth;
+                self.out.link(position, repeats.add(numbers[nth as usize], position));
+            }
+            return Ok(());
+        }
+        for (at, nth) in others.iter_mut().enumerate() {
+            (numbers[at], *nth) = (numbers[*nth as usize], piece.start as u32 + *nth);
+            self.out.link(*nth, END);
+        }
+        self.ask((&numbers[..others.len()], others))
+    }
+
+    /// Adds `cells` to the batch, with the `heads` of their chains. A full batch is sent first.
+    fn ask(&mut self, (mut cells, mut heads): (&[u64], &[u32])) -> Result<()> {
+        let (result, width) = (self.result, self.out.width);
+        while !cells.is_empty() {
+            if self.batch.len() == self.most {
+                self.send()?;
+                result.requests.wake_engine();
+                self.receive()?;
+                self.begin_batch()?;
+            }
+            let (before, after) = (self.batch.len(), self.most.min(self.batch.len() + cells.len()));
+            // The batch could otherwise take the last bytes, and leave the engine none for its messages.
+            if (before * width..after * width).contains(&FEW_VALUES)
+                && let Some(bytes) = result
+                    .requests
+                    .roster()
+                    .and_then(|roster| lacking_bytes(&roster.member_infos()[0].job_config))
+            {
+                return Err(result.no_memory(bytes));
+            }
+            let added = self.batch.add(self.indices.layout, &cells[..after - before], heads);
+            added.map_err(|_| result.no_memory(2 * size_of::<u64>() * after))?;
+            (cells, heads) = (&cells[after - before..], &heads[after - before..]);
         }
         Ok(())
     }
 
-    /// Waits for a batch, if it has been asked for, and puts its values in their places.
-    fn receive(&self, batch: &mut Batch, deadline: Option<Duration>, out: &mut [T]) -> Result<()> {
-        let Some(ticket) = batch.ticket.take() else { return Ok(()) };
-        batch.buffers.runs = match self.requests.take(ticket, deadline)? {
-            Answer::Values(runs) => runs,
-            other => return Err(self.requests.error_for(self.round(), other)),
-        };
-        let batch = &mut *batch.buffers;
-        let (width, mut tags) = (self.read_layout().components() as usize, &batch.tags[..]);
-        let mut runs = Vec::from_iter(batch.runs.iter().map(Vec::as_slice));
-        for (start, count) in batch.pieces.drain(..) {
-            let out = &mut out[start * width..];
-            for &tag in tags.split_off(..count).unwrap_or_default() {
-                let (run, nth) = (&mut runs[tag as usize / PIECE], tag as usize % PIECE);
-                prefetch(run.as_ptr(), AHEAD);
-                if width == 1 {
-                    out[nth] = T::from_raw(run[0]);
-                } else {
-                    let values = out[nth * width..][..width].iter_mut();
-                    values.zip(*run).for_each(|(value, &bits)| *value = T::from_raw(bits));
-                }
-                *run = &run[width..];
+    fn begin_batch(&mut self) -> Result<()> {
+        self.result.requests.wide_batches.fetch_add(self.is_wide.into(), Relaxed);
+        // A vector that is never quite freed grows where it began, and not in the arena of each thread in turn.
+        let made = self.batch.make_runs(self.indices.layout.ranks(), self.is_wide.into());
+        made.map_err(|_| self.result.no_memory(SMALL_BYTES))
+    }
+
+    fn send(&mut self) -> Result<()> {
+        self.result.check_room()?;
+        let (record, layout) = (self.result.record, self.indices.layout.clone());
+        let asked = std::mem::take(&mut self.batch.buffers.runs);
+        self.batch.ticket =
+            Some(self.result.requests.open(|ticket| Request::Read(ticket, record, layout, asked))?);
+        Ok(())
+    }
+
+    /// Waits for the earlier batch, if it has been sent, and puts its values in their places. The two then change roles.
+    fn receive(&mut self) -> Result<()> {
+        let requests = &self.result.requests;
+        if let Some(ticket) = self.earlier.ticket.take() {
+            match requests.take(ticket, (self.time_left)())? {
+                Answer::Values(runs) => self.earlier.deliver(runs, &mut self.out),
+                other => return Err(requests.error_for(self.result.round(), other)),
             }
         }
-        batch.tags.clear();
-        for run in &mut batch.runs {
-            // The next batch may be for other owners, and the memory of both must not add up.
-            run.shrink_to(2 * run.len() + 1);
-            run.clear();
-        }
+        std::mem::swap(&mut self.batch, &mut self.earlier);
         Ok(())
-    }
-}
-
-/// Some cells of other ranks.
-struct Batch<'a> {
-    buffers: &'a mut ReadBuffers,
-    ticket: Option<Ticket>,
-    requests: &'a RequestQueue,
-}
-
-impl<'a> Batch<'a> {
-    fn new(requests: &'a RequestQueue, buffers: &'a mut ReadBuffers) -> Batch<'a> {
-        Batch { buffers, ticket: None, requests }
-    }
-
-    fn len(&self) -> usize {
-        self.buffers.tags.len()
-    }
-
-    fn make_runs(&mut self, owners: usize, capacity: usize) -> Result<(), TryReserveError> {
-        let runs = &mut self.buffers.runs;
-        runs.truncate(owners);
-        runs.try_reserve_exact(owners - runs.len())?;
-        runs.resize_with(owners, Vec::new);
-        runs.iter_mut().try_for_each(|run| run.try_reserve_exact(capacity))
-    }
-
-    /// Adds some of the `cells` of the piece that begins at `start`. They are listed from the last to the first.
-    fn add(
-        &mut self,
-        layout: &Layout,
-        (start, cells): (usize, &[u64]),
-        chosen: &[u16],
-    ) -> Result<(), TryReserveError> {
-        assert!(layout.ranks() <= u32::MAX as usize / PIECE, "a tag has room for any rank");
-        // Blocks are usually of one size, so a multiplication guesses the owner, and a search is rare.
-        let reciprocal = u64::MAX / layout.cells().div_ceil(layout.ranks() as u64).max(1);
-        let ReadBuffers { runs, tags, pieces } = self.buffers;
-        tags.try_reserve(chosen.len()).and_then(|()| pieces.try_reserve(1))?;
-        for &nth in chosen.iter().rev() {
-            let cell = cells[usize::from(nth)];
-            let guess = ((u128::from(cell) * u128::from(reciprocal)) >> 64) as usize;
-            let owner =
-                if layout.block(guess).contains(&cell) { guess } else { layout.owner(cell).unwrap_or(0) };
-            let run = &mut runs[owner];
-            prefetch(run.as_ptr(), run.len() + AHEAD);
-            run.try_reserve(1)?;
-            run.push(cell);
-            tags.push((owner * PIECE) as u32 + u32::from(nth));
-        }
-        pieces.extend((!chosen.is_empty()).then_some((start, chosen.len())));
-        Ok(())
-    }
-}
-
-/// A read that has failed leaves nothing behind, in the engine or for the next.
-impl Drop for Batch<'_> {
-    fn drop(&mut self) {
-        self.ticket.inspect(|&ticket| drop(self.requests.take(ticket, Some(Duration::ZERO))));
-        self.buffers.runs.iter_mut().for_each(Vec::clear);
-        self.buffers.tags.clear();
-        self.buffers.pieces.clear();
     }
 }
 
