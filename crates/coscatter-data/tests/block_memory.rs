@@ -12,6 +12,12 @@ fn resident_bytes() -> u64 {
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
+fn peak_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
 /// What is more resident after `work`, whose result is never freed: the next would hide in its memory.
 fn growth_bytes(work: impl FnOnce() -> Block) -> u64 {
     let before = resident_bytes();
@@ -42,6 +48,23 @@ fn a_block_s_memory_follows_what_was_touched_and_ends_two_percent_above_its_dens
 
     let few_among_zeros = growth_bytes(|| with_dense_slice(block(30_000_000, 0, 100, |_| usize::MAX)));
     assert!(few_among_zeros < 1 << 20, "{few_among_zeros} bytes");
+
+    for step in [32, 16, 14, 8, 4, 3] {
+        let len = 1 << 25;
+        let partly_full = growth_bytes(|| block(len, 7, len / TILE_VALUES, |_| step));
+        assert!(
+            partly_full < (8 * len / step as u64 + len / 6) * 115 / 100,
+            "{partly_full} bytes for one in {step}"
+        );
+    }
+
+    // The values move a shelf at a time, so the block is never held twice.
+    let (len, before) = (1 << 25, resident_bytes());
+    let third_full = block(len, 7, len / TILE_VALUES, |_| 3);
+    std::fs::write("/proc/self/clear_refs", "5").unwrap();
+    let peak_before = peak_bytes() - (resident_bytes() - before);
+    std::mem::forget(with_dense_slice(third_full));
+    assert!(peak_bytes() - peak_before < 8 * len * 9 / 8, "{} bytes", peak_bytes() - peak_before);
 
     // The longest lists, which are freed only by the last call.
     let len = 1 << 24;

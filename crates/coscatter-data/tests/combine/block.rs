@@ -101,6 +101,9 @@ fn check_against_a_map<T: Element>() {
         assert_reads(dice, &block, &model, fill);
         let mut dense = vec![fill; block.shape().1 as usize];
         model.iter().for_each(|(&at, value)| dense[at as usize] = value.to_raw());
+        let mut out = vec![T::from_raw(1); dense.len()];
+        block.write_all(&mut out);
+        assert!(out.iter().map(|value| value.to_raw()).eq(dense.iter().copied()));
         assert!(block.values::<T>().unwrap().iter().map(|value| value.to_raw()).eq(dense));
         assert_reads(dice, &block, &model, fill);
     }
@@ -228,6 +231,8 @@ fn reads_stay_right_while_other_threads_make_the_dense_slice() {
                 scope.spawn(|| (start.wait(), assert!(block.values::<u64>().unwrap() == expected)));
             }
             start.wait();
+            let mut found = Vec::from_iter(0..len);
+            assert!(found.chunks_mut(5000).all(|places| block.look_up(places)) && found == expected);
             assert!(block.touched(0).eq(model.clone()));
             assert!((0..len).step_by(5).all(|at| block.raw(at) == Some(expected[at as usize])));
         });

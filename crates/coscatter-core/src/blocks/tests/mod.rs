@@ -337,9 +337,9 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     let mut asker = Asker::start(1, Durability::Stored);
     let first = asker.fetches();
     asker.serve_all(first);
-    // The block's values take 800 kB, and nothing else takes half of that.
+    // The block's lists of slots take 800 kB, and nothing else takes half of that.
     let (width, pieces) = (1 << 31, 1000_u64);
-    let run = Run { slots: (0..100).collect(), words: vec![1; 100], ..Run::default() };
+    let run = Run { slots: (0..400).collect(), words: vec![1; 400], ..Run::default() };
     let label =
         Label { spec: asker.record.spec, values: width * pieces, subarray: None, memory: Bytes::new() };
     let piece = |at| {

@@ -53,7 +53,10 @@ impl Block {
             // The few pages that hold values are all that it costs, and the block stays packed.
             let fits = earlier < FREE_SPARSE_COPIES || has_room(self.touched_page_bytes(), room);
             fits.then(|| self.allocate(Pages::Small)).flatten().map(|(mut dense, _)| {
-                self.spread_into(dense.values_mut::<T>(), false);
+                let all = dense.values_mut::<T>();
+                self.spans
+                    .iter()
+                    .for_each(|(&start, &span)| self.spread_span(start, span, &mut all[start as usize..]));
                 dense.into_words()
             })
         } else {

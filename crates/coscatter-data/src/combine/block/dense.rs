@@ -1,21 +1,18 @@
 //! A block's dense array: where it comes from, and how it is completed.
 //!
 //! The engine serves reads from a block while the caller's thread asks for its dense slice. They need no lock,
-//! because they use different values: a reader only *set* ones (those of a thick span, and the touched ones of
-//! a thin span), and the caller only the gaps between. This file has all the `unsafe` that relies on it.
+//! because they use different values: a reader only the *set* ones of spans that have moved there (those of a thick span, and the
+//! touched ones of a thin span), and the caller only the rest.
 
+use super::packed::MOST_SHELVES;
 use super::{Block, BlockError, Span, fill_by_turns};
 use crate::combine::element::Element;
 use coscatter_base::Type;
-use coscatter_os::cpu::write_past_cache;
 use coscatter_os::fork::ProcessGuard;
 use coscatter_os::memory::{Buffer, Freed, Mapping};
 use std::ops::Range;
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicBool, Ordering, fence};
-
-/// A larger output would not stay in a core's share of the cache. Where memory is the limit, passing the cache halves its time.
-const CACHED_OUTPUT_BYTES: usize = 2 << 20;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// A page fault costs about as much as writing so many bytes.
 const FAULT_BYTES: usize = 32 << 10;
@@ -39,13 +36,15 @@ pub(super) struct Dense {
     ty: Type,
     len: usize,
     pages: Pages,
-    /// The gaps hold the fill, so no shared reference writes any more.
+    /// It held the fill when it was made.
+    is_filled: bool,
+    /// It has all spans, and the gaps hold the fill. So no shared reference writes any more.
     is_complete: AtomicBool,
 }
 
 // SAFETY: `start` points into `words`, which it owns.
 unsafe impl Send for Dense {}
-// SAFETY: only `fill_gap` writes through a shared reference, and its caller excludes all others from that range.
+// SAFETY: only `unset_values` writes through a shared reference, and its caller excludes all others from that range.
 unsafe impl Sync for Dense {}
 
 impl Dense {
@@ -77,10 +76,19 @@ impl Dense {
     }
 
     /// # Safety
-    /// No other thread may use `gap` meanwhile.
-    unsafe fn fill_gap<T: Element>(&self, gap: Range<usize>, fill: [T; 2]) {
+    /// The range holds only set values of spans that have moved.
+    #[inline(always)]
+    pub unsafe fn set_values<T: Element>(&self, range: Range<usize>) -> &[T] {
+        // SAFETY: nothing writes to those while the array is shared.
+        unsafe { self.range(range).as_ref() }
+    }
+
+    /// # Safety
+    /// No other thread may use the range meanwhile.
+    #[expect(clippy::mut_from_ref)]
+    unsafe fn unset_values<T: Element>(&self, range: Range<usize>) -> &mut [T] {
         // SAFETY: the caller excludes all other uses.
-        fill_by_turns(unsafe { self.range(gap).as_mut() }, fill);
+        unsafe { self.range(range).as_mut() }
     }
 
     #[inline(always)]
@@ -88,60 +96,6 @@ impl Dense {
         assert!(size_of::<T>() == self.ty.bytes() && range.start <= range.end && range.end <= self.len);
         // SAFETY: `words` holds `len` values of this width.
         NonNull::slice_from_raw_parts(unsafe { self.start.cast::<T>().add(range.start) }, range.len())
-    }
-}
-
-/// The set values of one span, wherever they lie.
-pub(super) enum View<'a, T> {
-    Thin(Slots<'a>, ThinValues<'a, T>),
-    /// A bitmap, and all the values.
-    Thick(&'a [u64], &'a [T]),
-}
-
-/// Where the values of a thin span lie in it.
-#[derive(Clone, Copy)]
-pub(super) struct Slots<'a>(&'a [u16], Option<&'a [u64]>);
-
-impl Slots<'_> {
-    #[inline(always)]
-    pub fn get(self, nth: usize) -> usize {
-        self.1.map_or_else(|| self.0[nth].into(), |far| far[nth] as usize)
-    }
-
-    /// Each with its number.
-    pub fn iter(self) -> impl Iterator<Item = (usize, usize)> {
-        (0..self.1.map_or(self.0.len(), <[u64]>::len)).map(move |nth| (nth, self.get(nth)))
-    }
-
-    /// The numbers of those in a `part`.
-    pub fn within(self, part: Range<usize>) -> Range<usize> {
-        let before = |bound: usize| match self.1 {
-            Some(far) => far.partition_point(|&place| place < bound as u64),
-            None => self.0.partition_point(|&slot| usize::from(slot) < bound),
-        };
-        before(part.start)..before(part.end)
-    }
-}
-
-pub(super) struct ThinValues<'a, T>(Place<'a, T>);
-
-enum Place<'a, T> {
-    Packed(&'a [T]),
-    Dense { dense: &'a Dense, start: usize, slots: Slots<'a> },
-}
-
-impl<T: Element> ThinValues<'_, T> {
-    /// The value of the `nth` slot of the list.
-    #[inline(always)]
-    pub fn get(&self, nth: usize) -> T {
-        match self.0 {
-            Place::Packed(values) => values[nth],
-            Place::Dense { dense, start, slots } => {
-                let at = start + slots.get(nth);
-                // SAFETY: a touched value is in no gap.
-                unsafe { dense.range::<T>(at..at + 1).as_ref()[0] }
-            }
-        }
     }
 }
 
@@ -154,32 +108,40 @@ impl Block {
         if T::TYPE != self.ty {
             return Ok(&[]);
         }
+        if self.dense.get().map_or_else(|| self.pages_for_slice(), Dense::pages) == Pages::Huge {
+            self.note_need_of_array();
+        }
         if let Some(values) = self.dense.get().and_then(Dense::complete) {
             return Ok(values);
         }
         let _alone = self.densifying.lock();
         let dense = match self.dense.get() {
             Some(dense) => dense,
-            None => {
-                let (mut dense, _) = self.allocate(self.pages_for_slice()).ok_or(self.no_memory())?;
-                if !std::mem::replace(dense.is_complete.get_mut(), true) {
-                    fill_by_turns(dense.values_mut(), self.fill_from::<T>(0));
-                }
-                self.unpack::<T>(dense)
-            }
+            None => self.dense.set(self.allocate(self.pages_for_slice()).ok_or(self.no_memory())?.0),
         };
         if dense.complete::<T>().is_none() {
-            let fill = |gap: &Range<usize>| self.fill_from::<T>(gap.start as u64);
-            // SAFETY: others read only set values until the array is complete, and we hold `densifying`.
-            self.for_each_gap(|gap| unsafe { dense.fill_gap(gap.clone(), fill(&gap)) });
+            if self.has_moved() {
+                self.for_each_gap(|gap| {
+                    // SAFETY: others read only set values until the array is complete, and we hold `densifying`.
+                    let values = unsafe { dense.unset_values(gap.clone()) };
+                    fill_by_turns(values, self.fill_from::<T>(gap.start as u64))
+                });
+            } else {
+                self.unpack::<T>(dense);
+            }
             dense.is_complete.store(true, Ordering::Release);
         }
         Ok(dense.complete().expect("it has just been completed"))
     }
 
+    /// Whether the dense array has every span.
+    pub(super) fn has_moved(&self) -> bool {
+        self.packed.has_moved(MOST_SHELVES)
+    }
+
     /// The stretches of the dense array that can be read as they are, each with its start. None, if it would take over `effort` steps to find them.
     pub(super) fn stretches<T: Element>(&self, effort: usize) -> Vec<(u64, &[T])> {
-        let Some(dense) = self.dense.get() else { return Vec::new() };
+        let Some(dense) = self.dense.get().filter(|_| self.has_moved()) else { return Vec::new() };
         if let Some(values) = dense.complete() {
             return vec![(0, values)];
         }
@@ -189,62 +151,8 @@ impl Block {
             let joined = stretches.pop_if(|last| last.end == start).map_or(start, |last| last.start);
             stretches.push(joined..start + width as usize);
         }
-        // SAFETY: a thick span is in no gap.
-        stretches.into_iter().map(|it| (it.start as u64, unsafe { dense.range(it).as_ref() })).collect()
-    }
-
-    pub(super) fn slots_of(&self, first: usize, count: u16, far: u32) -> Slots<'_> {
-        match self.far.get(far as usize) {
-            Some((page, _)) => Slots(&[], Some(&page[first..][..count.into()])),
-            None => Slots(&self.slots[first..][..count.into()], None),
-        }
-    }
-
-    /// Calls `look` with the span that begins at `start`.
-    #[inline(always)]
-    pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {
-        assert!(T::TYPE == self.ty || T::TYPE == self.word_type);
-        // The lock comes first: it is refused, and the packed values are freed, only after `dense` is set.
-        let guard = if self.dense.get().is_none() { self.packed.try_read().ok() } else { None };
-        let (dense, start) = (self.dense.get(), start as usize);
-        let packed = || guard.as_deref().expect("the values are packed until there is a dense array");
-        let seen = look(match span {
-            Span::Thin { first, count, far } => {
-                let slots = self.slots_of(first, count, far);
-                let place = match (self.far.get(far as usize), dense) {
-                    (Some((page, _)), _) => {
-                        Place::Packed(bytemuck::cast_slice(&page[first + usize::from(count)..]))
-                    }
-                    (None, Some(dense)) => Place::Dense { dense, start, slots },
-                    (None, None) => {
-                        Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..count.into()])
-                    }
-                };
-                View::Thin(slots, ThinValues(place))
-            }
-            Span::Thick { first, width } => {
-                let values = match dense {
-                    // SAFETY: a thick span is in no gap.
-                    Some(dense) => unsafe { dense.range(start..start + width as usize).as_ref() },
-                    None => &bytemuck::cast_slice(&packed().thick)[first * 64..][..width as usize],
-                };
-                View::Thick(&self.bits[first..][..values.len().div_ceil(64)], values)
-            }
-        });
-        // If the slice was made meanwhile, its maker has left the packed values to their last reader.
-        if let Some(guard) = guard {
-            drop(guard);
-            self.give_up_packed_if_dense();
-        }
-        seen
-    }
-
-    fn give_up_packed_if_dense(&self) {
-        // Of a thread that has set `dense` and one that has just unlocked, at least one sees what the other did.
-        fence(Ordering::SeqCst);
-        if self.dense.get().is_some() {
-            self.give_up_packed();
-        }
+        // SAFETY: they are thick spans that have moved.
+        stretches.into_iter().map(|it| (it.start as u64, unsafe { dense.set_values(it) })).collect()
     }
 
     pub(super) fn no_memory(&self) -> BlockError {
@@ -277,65 +185,42 @@ impl Block {
         };
         assert_eq!(words.len(), count);
         words.set_serial(self.serial);
-        let (start, is_complete) =
-            (NonNull::from(&mut words[..]).cast(), (is_zero && self.fill == [0; 2]).into());
-        Some((Dense { words, start, ty: self.ty, len, pages, is_complete }, bits))
+        let (start, is_filled) = (NonNull::from(&mut words[..]).cast(), is_zero && self.fill == [0; 2]);
+        Some((Dense { words, start, ty: self.ty, len, pages, is_filled, is_complete: false.into() }, bits))
     }
 
-    /// Moves the packed values into `dense`, which becomes the block's. Only one thread may be here.
-    pub(super) fn unpack<T: Element>(&self, mut dense: Dense) -> &Dense {
-        self.spread_into(dense.values_mut::<T>(), false);
-        self.adopt(dense)
+    /// Moves the packed values into `dense`, with the fill between them, and frees each shelf as it is done. The caller holds `densifying`.
+    ///
+    /// A forked child may find that half done.
+    fn unpack<T: Element>(&self, dense: &Dense) {
+        let mut last = 0;
+        for (span, places) in self.extents() {
+            let (start, shelf) = (places.start as u64, self.packed.shelf(places.start as u64));
+            if std::mem::replace(&mut last, shelf) < shelf {
+                self.move_until(shelf);
+            }
+            if !self.packed.has_moved(shelf) {
+                // SAFETY: the span has not moved, so nobody reads its places.
+                let out = unsafe { dense.unset_values::<T>(places) };
+                match dense.is_filled {
+                    true => span.into_iter().for_each(|span| self.spread_span(start, span, out)),
+                    false => self.write_extent(start, span, out, None),
+                }
+            }
+        }
+        self.move_until(usize::MAX);
+    }
+
+    fn move_until(&self, shelf: usize) {
+        self.packed.move_until(shelf);
+        self.give_up_moved_pages();
     }
 
     /// Makes `dense` the block's. It has the values of every span.
-    pub(super) fn adopt(&self, dense: Dense) -> &Dense {
-        let dense = self.dense.set(dense);
-        self.give_up_packed_if_dense();
-        dense
-    }
-
-    /// Replaces `out` with what [`values`](Self::values) would give, without making that.
-    ///
-    /// # Panics
-    /// If `out` has not the block's shape.
-    pub fn write_all<T: Element>(&self, out: &mut [T]) {
-        assert_eq!((T::TYPE, out.len() as u64), self.shape());
-        let (mut from, passes_cache) = (0, size_of_val(out) > CACHED_OUTPUT_BYTES);
-        let thick = self.spans.iter().filter_map(|(&start, span)| match *span {
-            Span::Thick { width, .. } => Some((start as usize, width as usize)),
-            _ => None,
-        });
-        for (start, width) in thick.chain([(out.len(), 0)]) {
-            let (gap, fill) = (&mut out[from..start], self.fill_from(from as u64));
-            match passes_cache {
-                true => write_past_cache(gap, |at| fill[at % 2]),
-                false => fill_by_turns(gap, fill),
-            }
-            from = start + width;
-        }
-        self.spread_into(out, passes_cache);
-    }
-
-    /// Writes the set values to their places in `all`.
-    pub(super) fn spread_into<T: Element>(&self, all: &mut [T], passes_cache: bool) {
-        self.spans.iter().for_each(|(&start, &span)| self.spread_span((start, span), all, passes_cache));
-    }
-
-    pub(super) fn spread_span<T: Element>(
-        &self,
-        (start, span): (u64, Span),
-        all: &mut [T],
-        passes_cache: bool,
-    ) {
-        let out = &mut all[start as usize..];
-        self.view(start, span, |view| match view {
-            View::Thick(_, values) if passes_cache => {
-                write_past_cache(&mut out[..values.len()], |at| values[at])
-            }
-            View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
-            View::Thin(slots, values) => slots.iter().for_each(|(nth, slot)| out[slot] = values.get(nth)),
-        });
+    pub(super) fn adopt(&self, mut dense: Dense) {
+        *dense.is_complete.get_mut() = dense.is_filled;
+        self.dense.set(dense);
+        self.move_until(usize::MAX);
     }
 
     /// Visits the ranges between the set values.
@@ -347,10 +232,9 @@ impl Block {
             let start = start as usize;
             match span {
                 Span::Thick { width, .. } => pass(start..start + width as usize),
-                Span::Thin { first, count, far } => self
-                    .slots_of(first, count, far)
-                    .iter()
-                    .for_each(|(_, at)| pass(start + at..start + at + 1)),
+                Span::Thin(thin) => {
+                    self.slots_of(thin).iter().for_each(|(_, at)| pass(start + at..start + at + 1))
+                }
             }
         }
         pass(self.len as usize..self.len as usize);
@@ -365,6 +249,7 @@ impl Drop for Block {
             let bits = std::mem::take(&mut self.bits);
             self.give_up_array(words, bits);
         }
-        self.give_up_packed();
+        self.packed.move_until(usize::MAX);
+        self.give_up_moved_pages();
     }
 }

@@ -1,7 +1,7 @@
 //! Folds a block's touched values into an array of the caller's.
 
-use super::Block;
-use super::dense::View;
+use super::view::View;
+use super::{Block, SPAN_VALUES};
 use crate::combine::element::Element;
 use crate::combine::fold::{Add, And, Extreme, Fold, Or, Xor};
 use crate::combine::located::Order;
@@ -46,6 +46,10 @@ impl Block {
                 View::Thin(slots, values) => {
                     slots.iter().for_each(|(nth, slot)| into[slot] = op(into[slot], values.get(nth)))
                 }
+                View::Marked(marked) => at_full_speed(
+                    #[inline(always)]
+                    move || marked.for_each(0..SPAN_VALUES, |slot, value| into[slot] = op(into[slot], value)),
+                ),
                 View::Thick(bits, values) => at_full_speed(
                     #[inline(always)]
                     move || fold_marked(into, bits, values, op),

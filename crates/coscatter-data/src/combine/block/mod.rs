@@ -5,18 +5,21 @@
 //! sorted list of 16-bit slots, a *thick* one in a bitmap. Either takes at most a bit for each value.
 //! Values that lie far apart, such as those of hashed keys, share a thin span of any width, which lists their whole places too.
 //!
-//! The values are *packed*, span after span, until they would fill a sixteenth of the dense array. Then they
-//! move to their places in that array. journal/sparse-results.md has the options and their numbers.
+//! The touched values are *packed*, span after span. A block that is expected to be half full, or to be asked for its dense array,
+//! moves them to their places in that array once they would fill a sixteenth of it. Any other keeps them packed until it is asked.
+//! journal/sparse-results.md has the options and their numbers.
 //!
-//! Invariants: spans are disjoint. A thick span holds all its values, with the fill in the untouched ones. Once
-//! there is a dense array, it holds the values of every span.
+//! Invariants: spans are disjoint. In the dense array a thick span holds all its values, with the fill in the untouched ones.
+//! Whenever a range is inserted, that array has every span or does not exist.
 
 mod copy;
 mod dense;
 mod merge;
 mod moving;
+mod packed;
 mod read;
 mod recycler;
+mod view;
 
 pub use copy::LocalCopy;
 pub use read::Lookup;
@@ -25,17 +28,19 @@ pub use recycler::{OpenRound, Recycler};
 
 use super::element::{Element, fills};
 use super::run::Run;
+use super::touched::{count_ones, ones};
 use coscatter_base::{Malformed, Spec, Subarray, Type};
 use coscatter_os::Allowance;
 use coscatter_os::cpu::at_full_speed;
 use coscatter_os::fork::{ProcessLock, SetOnce};
 use coscatter_os::memory::{Buffer, Freed};
 use dense::Dense;
-use recycler::WeakRecycler;
+use packed::{Address, Packed};
+use recycler::{Outlook, WeakRecycler};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{PoisonError, RwLock};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use view::Marked;
 
 /// The widest span: its slots have 16 bits.
 const SPAN_VALUES: usize = 1 << 16;
@@ -45,7 +50,7 @@ const THIN_RATIO: usize = u16::BITS as usize;
 const FAR_VALUES: usize = 256;
 /// Their pages grow to two huge ones. Faulting in small ones would take as long as sorting the keys.
 const MOST_FAR_WORDS: usize = 2 * coscatter_os::HUGE_PAGE_BYTES / 8;
-/// Values stay packed up to one in so many of the block. It bounds what is copied, and briefly held twice.
+/// Values stay packed up to one in so many of the block. It bounds what is copied in a round, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
 
 /// Evaluates `$body` with `$T` as the element type that `$ty` names.
@@ -99,9 +104,13 @@ pub struct Block {
     far_values: usize,
     /// The bitmaps of the thick spans.
     bits: Vec<u64>,
-    /// Locked for writing only to free it, once `dense` is set. Nobody ever waits for this lock: in a forked child
-    /// its holder may be gone.
-    packed: RwLock<Packed>,
+    packed: Packed,
+    /// The touched values, counting all of a range that came dense, and all values of the inserted ranges.
+    held_values: usize,
+    covered_values: u64,
+    outlook: Outlook,
+    /// Whether its recycler has heard that it needs a dense array.
+    needs_array: AtomicBool,
     dense: SetOnce<Dense>,
     moving: Option<Box<moving::Move>>,
     /// Held by the one thread that makes the dense slice.
@@ -115,19 +124,22 @@ pub struct Block {
 
 #[derive(Clone, Copy, Debug)]
 enum Span {
-    /// Its list begins at `first`: of `far[far]` if there is one, and else of `slots`.
-    Thin { first: usize, count: u16, far: u32 },
+    Thin(Thin),
     /// Its bitmap starts at `bits[first]`.
-    Thick { first: usize, width: u32 },
+    Thick {
+        first: u32,
+        width: u32,
+        address: Address,
+    },
 }
 
-/// Values in the block's type, held in words for their alignment.
-#[derive(Debug, Default)]
-struct Packed {
-    /// One for each of the block's `slots`.
-    thin: Vec<u64>,
-    /// One for each bit of the block's `bits`.
-    thick: Vec<u64>,
+/// Its list begins at `first` of `slots`. If it `is_far`, that is of the page of `far` whose number is its `address`, and the values follow.
+#[derive(Clone, Copy, Debug)]
+struct Thin {
+    first: usize,
+    count: u16,
+    is_far: bool,
+    address: Address,
 }
 
 impl Block {
@@ -147,7 +159,11 @@ impl Block {
             far: Vec::new(),
             far_values: 0,
             bits: Vec::new(),
-            packed: RwLock::default(),
+            packed: Packed::default(),
+            held_values: 0,
+            covered_values: 0,
+            outlook: Outlook::Unknown,
+            needs_array: AtomicBool::new(false),
             dense: SetOnce::default(),
             moving: None,
             densifying: ProcessLock::default(),
@@ -206,8 +222,7 @@ impl Block {
             with_element!(self.word_type, T => if count * THIN_RATIO <= width {
                 self.add_thin::<T>(start, span)
             } else {
-                let fill = self.fill_from::<T>(start);
-                self.new_thick(start, width).map(|(values, bits)| spread(span, fill, values, bits))
+                self.add_thick::<T>(start, width, span)
             })?;
             (slots, words) = (&slots[count..], &words[count..]);
         }
@@ -249,12 +264,7 @@ impl Block {
         if width == 0 {
             return Ok(());
         }
-        let (values, bits) = with_element!(self.ty, T => {
-            let (values, bits) = self.new_thick::<T>(offset, width)?;
-            (bytemuck::cast_slice_mut(values), bits)
-        });
-        write(values, bits);
-        bits[bits.len() - 1] &= u64::MAX >> (width.wrapping_neg() % 64);
+        with_element!(self.ty, T => self.add_dense::<T>(offset, width, write))?;
         self.end_insert();
         Ok(())
     }
@@ -262,6 +272,9 @@ impl Block {
     fn end_insert(&mut self) {
         if self.moving.is_some() && self.is_covered() {
             self.abandon_move();
+        }
+        if 2 * self.held_values as u64 >= self.len {
+            self.note_need_of_array();
         }
     }
 
@@ -279,6 +292,7 @@ impl Block {
         };
         let end = self.covered.remove(&end).unwrap_or(end);
         self.covered.insert(start, end);
+        self.covered_values += width;
         Ok(())
     }
 
@@ -302,9 +316,9 @@ impl Block {
         if let Some(all) = self.dense.get_mut().map(Dense::values_mut) {
             places.iter().zip(values).for_each(|(place, value)| all[(offset + place) as usize] = *value);
         }
-        let span = Span::Thin { first: *used, count: count as u16, far: far as u32 };
+        let span = Span::Thin(Thin { first: *used, count: count as u16, is_far: true, address: far as u32 });
         (*used, self.far_values) = (*used + 2 * count, self.far_values + count);
-        self.add_span(offset + places[0], span);
+        self.add_span(offset + places[0], span, count);
         Ok(())
     }
 
@@ -320,62 +334,157 @@ impl Block {
         }
         reserve(&mut self.slots, count)?;
         let entries = slots.clone().zip(words).map(|(place, &word)| (place as usize, T::from_word(word)));
+        let mut address = Address::default();
         if let Some(dense) = self.dense.get_mut() {
             let values = &mut dense.values_mut()[start as usize..];
             entries.for_each(|(place, value)| values[place] = value);
         } else {
-            let packed = self.packed.get_mut().unwrap_or_else(PoisonError::into_inner);
-            let values = grow(&mut packed.thin, first, count)?;
-            values.iter_mut().zip(entries).for_each(|(place, (_, value))| *place = value);
+            let room;
+            (address, room) = self.packed.append(start, words_for::<T>(count))?;
+            bytemuck::cast_slice_mut(room)
+                .iter_mut()
+                .zip(entries)
+                .for_each(|(place, (_, value))| *place = value);
         }
         self.slots.extend(slots);
-        self.add_span(start, Span::Thin { first, count: count as u16, far: u32::MAX });
+        self.add_span(start, Span::Thin(Thin { first, count: count as u16, is_far: false, address }), count);
         Ok(())
     }
 
-    /// Adds a thick span, and gives its values and its zeroed bitmap to be written.
-    fn new_thick<T: Element>(
+    /// Adds a thick span. Only the low 16 bits of its slots count.
+    fn add_thick<T: Element>(
         &mut self,
         start: u64,
         width: usize,
-    ) -> Result<(&mut [T], &mut [u64]), BlockError> {
-        // A spare array is resident already, so packing would save nothing.
-        if self.dense.get().is_none() && (self.outgrows_packing(width) || self.has_spare_array()) {
-            self.move_to_dense::<T>(width);
+        (slots, words): (&[u32], &[u64]),
+    ) -> Result<(), BlockError> {
+        let (first, fill) = (self.begin_thick::<T>(width, slots.len())?, self.fill_from::<T>(start));
+        let (bits, mut address) = (&mut self.bits[first..], Address::default());
+        let entries =
+            slots.iter().zip(words).map(|(&slot, &word)| (usize::from(slot as u16), T::from_word(word)));
+        if let Some(dense) = self.dense.get_mut() {
+            let values = &mut dense.values_mut()[start as usize..][..width];
+            at_full_speed(
+                #[inline(always)]
+                move || {
+                    fill_by_turns(values, fill);
+                    mark(entries, bits, |slot, value| values[slot] = value);
+                },
+            );
+        } else {
+            at_full_speed(
+                #[inline(always)]
+                || mark(entries.clone(), bits, |_, _| {}),
+            );
+            address = self.pack(start, (first, width), entries.map(|(_, value)| value))?;
         }
-        let (first, words) = (self.bits.len(), width.div_ceil(64));
-        reserve(&mut self.bits, words)?;
+        self.add_span(start, Span::Thick { first: first as u32, width: width as u32, address }, slots.len());
+        Ok(())
+    }
+
+    /// See [`insert_dense`](Self::insert_dense).
+    fn add_dense<T: Element>(
+        &mut self,
+        start: u64,
+        width: usize,
+        write: impl FnOnce(&mut [u8], &mut [u64]),
+    ) -> Result<(), BlockError> {
+        let (first, mut aside, mut address) =
+            (self.begin_thick::<T>(width, width)?, Vec::new(), Address::default());
         let values = match self.dense.get_mut() {
             Some(dense) => &mut dense.values_mut()[start as usize..][..width],
             None => {
-                let packed = self.packed.get_mut().unwrap_or_else(PoisonError::into_inner);
-                grow(&mut packed.thick, first * 64, width)?
+                reserve(&mut aside, width).inspect_err(|_| self.bits.truncate(first))?;
+                aside.resize(width, T::zeroed());
+                &mut aside[..]
             }
         };
-        self.bits.resize(first + words, 0);
-        let span = Span::Thick { first, width: width as u32 };
-        self.spans.insert(start, span);
-        self.moving.iter_mut().for_each(|moving| moving.add(start, span));
-        Ok((values, &mut self.bits[first..]))
+        let bits = &mut self.bits[first..];
+        write(bytemuck::cast_slice_mut(values), bits);
+        bits[bits.len() - 1] &= u64::MAX >> (width.wrapping_neg() % 64);
+        if !aside.is_empty() {
+            let slots =
+                bits.iter().enumerate().flat_map(|(nth, &word)| ones(word).map(move |bit| 64 * nth + bit));
+            slots.enumerate().for_each(|(nth, slot)| aside[nth] = aside[slot]);
+            address = self.pack(start, (first, width), aside.into_iter())?;
+        }
+        self.add_span(start, Span::Thick { first: first as u32, width: width as u32, address }, width);
+        Ok(())
     }
 
-    /// Whether a thick span of that width would stay packed.
-    pub(crate) fn would_pack(&self, width: usize) -> bool {
-        self.dense.get().is_none() && !self.outgrows_packing(width) && !self.has_spare_array()
+    /// Appends the zeroed bitmap of a thick span with so many values, and gives its start.
+    fn begin_thick<T: Element>(&mut self, width: usize, count: usize) -> Result<usize, BlockError> {
+        if self.dense.get().is_none() && !self.would_pack(count) {
+            self.move_to_dense::<T>(width);
+        }
+        let (first, words) = (self.bits.len(), width.div_ceil(64));
+        u32::try_from(first).map_err(|_| BlockError::NoMemory(8 * first))?;
+        reserve(&mut self.bits, words)?;
+        self.bits.resize(first + words, 0);
+        Ok(first)
+    }
+
+    /// Packs the touched `values` of the thick span whose bitmap is the last, from word `first` on.
+    fn pack<T: Element>(
+        &mut self,
+        start: u64,
+        (first, width): (usize, usize),
+        values: impl Iterator<Item = T>,
+    ) -> Result<Address, BlockError> {
+        let (bits, packed, directory) =
+            (&self.bits[first..], &mut self.packed, Marked::<T>::directory_words(width));
+        let address = at_full_speed(
+            #[inline(always)]
+            move || {
+                let (address, room) = packed.append(start, directory + words_for::<T>(count_ones(bits)))?;
+                let (before, room) = room.split_at_mut(directory);
+                bytemuck::cast_slice_mut(before).iter_mut().zip(bits).fold(
+                    0,
+                    |count, (before, word): (&mut u16, _)| {
+                        *before = count as u16;
+                        count + word.count_ones()
+                    },
+                );
+                bytemuck::cast_slice_mut(room)
+                    .iter_mut()
+                    .zip(values)
+                    .for_each(|(place, value)| *place = value);
+                Ok(address)
+            },
+        );
+        address.inspect_err(|_| self.bits.truncate(first))
+    }
+
+    /// Whether a thick span of so many values would stay packed. A spare array is resident already, so packing would save nothing.
+    pub(crate) fn would_pack(&self, count: usize) -> bool {
+        let has_array = || self.dense.get().is_some() || (self.is_nearly_empty() && self.has_spare_array());
+        !self.outgrows_packing(count) && !has_array()
     }
 
     /// How many values it holds while they are packed.
+    #[cfg(test)]
     pub(crate) fn packed_values(&self) -> usize {
-        self.thin_values() + self.bits.len() * 64
+        self.held_values
     }
 
     fn thin_values(&self) -> usize {
         self.slots.len() + self.far_values
     }
 
+    fn is_nearly_empty(&self) -> bool {
+        self.held_values as u64 <= self.len / PACKED_RATIO
+    }
+
+    /// Only the insert that crosses the limit begins a move. With no earlier block to go by, the ranges so far must be half full.
     fn outgrows_packing(&self, more: usize) -> bool {
-        let values = self.packed_values() + more;
-        self.dense.get().is_none() && (self.moving.is_some() || values as u64 > self.len / PACKED_RATIO)
+        let values = (self.held_values + more) as u64;
+        let is_expected = match self.outlook {
+            Outlook::Dense => true,
+            Outlook::Packed => false,
+            Outlook::Unknown => 2 * values >= self.covered_values,
+        };
+        let crosses = self.is_nearly_empty() && values > self.len / PACKED_RATIO;
+        self.dense.get().is_none() && (self.moving.is_some() || (crosses && is_expected))
     }
 }
 
@@ -392,23 +501,17 @@ fn lie_in_order<T: Copy + Ord + Into<u64>>(slots: &[T], width: u64) -> bool {
     last.into() < width && slots.iter().zip(&slots[1..]).fold(true, |so_far, (a, b)| so_far & (a < b))
 }
 
-/// Writes a thick span. Only the low 16 bits of the slots count.
-fn spread<T: Element>((slots, words): (&[u32], &[u64]), fill: [T; 2], values: &mut [T], bits: &mut [u64]) {
-    at_full_speed(
-        #[inline(always)]
-        move || {
-            fill_by_turns(values, fill);
-            // The bitmap's word stays in a register: loading it again would wait for the last store.
-            let (mut last, mut marks) = (0, 0);
-            for (&slot, &word) in slots.iter().zip(words) {
-                let slot = usize::from(slot as u16);
-                values[slot] = T::from_word(word);
-                marks = std::hint::select_unpredictable(slot / 64 == last, marks, 0) | 1 << (slot % 64);
-                last = slot / 64;
-                bits[last] = marks;
-            }
-        },
-    );
+/// Sets the bits of some entries, whose slots ascend, and visits each.
+#[inline(always)]
+fn mark<T>(entries: impl Iterator<Item = (usize, T)>, bits: &mut [u64], mut visit: impl FnMut(usize, T)) {
+    // The bitmap's word stays in a register: loading it again would wait for the last store.
+    let (mut last, mut marks) = (0, 0);
+    for (slot, value) in entries {
+        visit(slot, value);
+        marks = std::hint::select_unpredictable(slot / 64 == last, marks, 0) | 1 << (slot % 64);
+        last = slot / 64;
+        bits[last] = marks;
+    }
 }
 
 #[inline(always)]
@@ -423,10 +526,7 @@ fn reserve<T>(vector: &mut Vec<T>, more: usize) -> Result<(), BlockError> {
     reserved.ok_or_else(|| BlockError::NoMemory((vector.len() + more) * size_of::<T>()))
 }
 
-/// Lengthens `words` to end with `count` values from position `first` on, and gives those.
-fn grow<T: Element>(words: &mut Vec<u64>, first: usize, count: usize) -> Result<&mut [T], BlockError> {
-    let len = ((first + count) * size_of::<T>()).div_ceil(8);
-    reserve(words, len - words.len())?;
-    words.resize(len, 0);
-    Ok(&mut bytemuck::cast_slice_mut(words)[first..][..count])
+/// The words that hold so many values.
+fn words_for<T>(count: usize) -> usize {
+    (count * size_of::<T>()).div_ceil(8)
 }

@@ -23,7 +23,7 @@ pub(super) struct Move {
 }
 
 impl Move {
-    pub fn add(&mut self, start: u64, span: Span) {
+    fn add(&mut self, start: u64, span: Span) {
         self.starts.push(start);
         self.values += span.values();
     }
@@ -32,14 +32,16 @@ impl Move {
 impl Span {
     fn values(self) -> usize {
         match self {
-            Span::Thin { count, .. } => count.into(),
+            Span::Thin(thin) => thin.count.into(),
             Span::Thick { width, .. } => width as usize,
         }
     }
 }
 
 impl Block {
-    pub(super) fn add_span(&mut self, start: u64, span: Span) {
+    /// It holds so many `values`.
+    pub(super) fn add_span(&mut self, start: u64, span: Span, values: usize) {
+        self.held_values += values;
         self.spans.insert(start, span);
         self.moving.iter_mut().for_each(|moving| moving.add(start, span));
     }
@@ -50,7 +52,7 @@ impl Block {
         let left = if moving.values <= SHORT_VALUES { 0 } else { moving.values.saturating_sub(PACE * more) };
         while let Some(start) = moving.starts.pop_if(|_| moving.values > left) {
             let span = self.spans[&start];
-            self.spread_span((start, span), moving.dense.values_mut::<T>(), false);
+            self.spread_span(start, span, &mut moving.dense.values_mut::<T>()[start as usize..]);
             moving.values -= span.values();
         }
         if moving.values > 0 {
@@ -110,11 +112,11 @@ mod tests {
         for (spans, is_dense) in [(SPANS / 16 + 3, false), (SPANS / 14 + 1, true)] {
             let (len, end) = (SPANS * SPAN_VALUES as u64, spans * SPAN_VALUES as u64);
             let mut block = Block::new(Type::U64, len, 0, &Recycler::default());
-            let most = fill(&mut block, spans, 8);
+            let most = fill(&mut block, spans, 1);
             assert!((1..len as usize / 100).contains(&most), "{most} values moved at once");
             block.insert(end, len - end, &Run::default()).unwrap();
             assert_eq!((block.is_dense(), block.moving.is_some()), (is_dense, false));
-            assert!(block.touched::<u64>(0).eq((0..end).step_by(8).map(|at| (at, at))));
+            assert!(block.touched::<u64>(0).eq((0..end).map(|at| (at, at))));
         }
     }
 }

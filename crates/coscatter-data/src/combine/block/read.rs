@@ -1,7 +1,9 @@
 //! The ways to read a block that leave it sparse.
 
-use super::dense::{Dense, View};
-use super::{Block, Span, with_element};
+use super::dense::Dense;
+use super::packed::{self, MOST_SHELVES};
+use super::view::View;
+use super::{Block, Span, reserve, with_element};
 use crate::combine::element::Element;
 use crate::combine::run::Run;
 use crate::combine::touched::{count_ones, list_ones};
@@ -11,6 +13,8 @@ use std::ops::Range;
 
 /// A walk copies so many values of a thick span at a time, so that a short walk is cheap and a long one in cache.
 const WALK_VALUES: usize = 1024;
+/// A list of so many spans takes half a megabyte. Those of a block of 2^30 values are no more.
+const MOST_LISTED_SPANS: usize = 1 << 14;
 
 /// Reads many values of a block, at any places, without a search of its spans for each.
 pub struct Lookup<'a, T> {
@@ -18,6 +22,9 @@ pub struct Lookup<'a, T> {
     /// Some plain parts of the block, in order, each with its start. The longest is tried first.
     stretches: Vec<(u64, &'a [T])>,
     longest: (u64, &'a [T]),
+    /// The spans of a packed block, with their starts.
+    starts: Vec<u64>,
+    spans: Vec<Span>,
 }
 
 impl<T: Element> Lookup<'_, T> {
@@ -26,6 +33,9 @@ impl<T: Element> Lookup<'_, T> {
     pub fn for_each(&self, count: usize, place: impl Fn(usize) -> u64, mut take: impl FnMut(usize, T)) {
         /// Nearly every value is a cache miss, and the processor looks only a few ahead by itself.
         const AHEAD: usize = 48;
+        if count >= MOST_SHELVES && !self.spans.is_empty() {
+            return self.for_each_packed(count, &place, &mut take);
+        }
         // All stretches lie in one array.
         let array = self.longest.1.as_ptr().wrapping_sub(self.longest.0 as usize);
         (0..AHEAD.min(count)).for_each(|nth| prefetch(array, place(nth) as usize));
@@ -33,6 +43,50 @@ impl<T: Element> Lookup<'_, T> {
             prefetch(array, place((nth + AHEAD).min(count - 1)) as usize);
             take(nth, self.get(place(nth)));
         }
+    }
+
+    /// A value takes two misses of the cache, in its bitmap and then in its page. So a group of values takes each step together.
+    fn for_each_packed(&self, count: usize, place: &dyn Fn(usize) -> u64, take: &mut dyn FnMut(usize, T)) {
+        const GROUP: usize = 64;
+        let (block, fill) = (self.block, self.block.fill_from::<T>(0));
+        let shelves: [_; MOST_SHELVES] = std::array::from_fn(|shelf| block.packed.read(shelf));
+        let pages = shelves.each_ref().map(|shelf| shelf.as_deref().map(Vec::as_slice));
+        at_full_speed(
+            #[inline(always)]
+            || {
+                let (mut places, mut values) = ([(0, 0); GROUP], [&fill[0]; GROUP]);
+                for first in (0..count).step_by(GROUP) {
+                    let places = &mut places[..GROUP.min(count - first)];
+                    for (nth, found) in places.iter_mut().enumerate() {
+                        let at = place(first + nth);
+                        *found = (at, self.starts.partition_point(|&start| start <= at).saturating_sub(1));
+                        if let Span::Thick { first, address, .. } = self.spans[found.1] {
+                            let (start, word) =
+                                (self.starts[found.1], at.wrapping_sub(self.starts[found.1]) as usize / 64);
+                            prefetch(block.bits.as_ptr(), word.wrapping_add(first as usize));
+                            if let Some(shelf) = pages[block.packed.shelf(start)] {
+                                prefetch(packed::words(shelf, address).as_ptr().cast::<u16>(), word);
+                            }
+                        }
+                    }
+                    for (&(at, nth), value) in places.iter().zip(&mut values) {
+                        let start = self.starts[nth];
+                        // SAFETY: that is the span's shelf.
+                        let view = unsafe {
+                            block.view_on::<T>(pages[block.packed.shelf(start)], start, self.spans[nth])
+                        };
+                        *value = view.find(at.wrapping_sub(start) as usize).unwrap_or(&fill[at as usize % 2]);
+                        prefetch(*value, 0);
+                    }
+                    values[..places.len()]
+                        .iter()
+                        .enumerate()
+                        .for_each(|(nth, &&value)| take(first + nth, value));
+                }
+            },
+        );
+        drop(shelves);
+        block.give_up_moved_pages();
     }
 
     #[inline(always)]
@@ -55,7 +109,16 @@ impl Block {
     pub fn lookup<T: Element>(&self, values: usize) -> Lookup<'_, T> {
         let stretches = self.stretches(values);
         let longest = stretches.iter().copied().max_by_key(|(_, values)| values.len()).unwrap_or((0, &[]));
-        Lookup { block: self, stretches, longest }
+        let (mut starts, mut spans) = (Vec::new(), Vec::new());
+        let count = self.spans.len();
+        if !self.has_moved()
+            && count <= values.min(MOST_LISTED_SPANS)
+            && reserve(&mut starts, count).and(reserve(&mut spans, count)).is_ok()
+        {
+            starts.extend(self.spans.keys());
+            spans.extend(self.spans.values());
+        }
+        Lookup { block: self, stretches, longest, starts, spans }
     }
 
     /// Replaces each place with the bits of its value, unless one lies outside the block.
@@ -83,11 +146,7 @@ impl Block {
             return Some(values[at as usize]);
         }
         let (&start, &span) = self.spans.range(..=at).next_back()?;
-        let slot = (at - start) as usize;
-        self.view(start, span, |view| match view {
-            View::Thin(slots, values) => slots.within(slot..slot + 1).next().map(|nth| values.get(nth)),
-            View::Thick(_, values) => values.get(slot).copied(),
-        })
+        self.view(start, span, |view| view.find((at - start) as usize).copied())
     }
 
     /// The number of touched values.
@@ -105,7 +164,7 @@ impl Block {
     /// If `T` is not their type.
     pub fn touched<T: Element>(&self, from: u64) -> impl Iterator<Item = (u64, T)> {
         let parts = self.spans_in(from..self.len).flat_map(|(start, span, part)| {
-            let step = if matches!(span, Span::Thin { .. }) { part.len().max(1) } else { WALK_VALUES };
+            let step = if matches!(span, Span::Thin(_)) { part.len().max(1) } else { WALK_VALUES };
             part.clone().step_by(step).map(move |at| (start, span, at..part.end.min(at + step)))
         });
         parts.flat_map(|(start, span, part)| {
@@ -113,7 +172,7 @@ impl Block {
                 View::Thin(slots, values) => Vec::from_iter(
                     slots.within(part).map(|nth| (start + slots.get(nth) as u64, values.get(nth))),
                 ),
-                View::Thick(..) => {
+                View::Marked(_) | View::Thick(..) => {
                     let (mut slots, mut values) = (Vec::new(), Vec::new());
                     copy(view, part, 0, (&mut slots, &mut values), |value: T| value);
                     slots.into_iter().map(|slot| start + u64::from(slot)).zip(values).collect()
@@ -135,8 +194,8 @@ impl Block {
     /// A position from `from` on before which no value is touched. It is near the next touched one, or the end.
     pub fn untouched_until(&self, from: u64) -> u64 {
         let next = self.spans_in(from..self.len).find_map(|(start, span, part)| match span {
-            Span::Thin { first, count, far } => {
-                let slots = self.slots_of(first, count, far);
+            Span::Thin(thin) => {
+                let slots = self.slots_of(thin);
                 slots.within(part).next().map(|nth| start + slots.get(nth) as u64)
             }
             Span::Thick { .. } => (!part.is_empty()).then_some(start.max(from)),
@@ -170,20 +229,34 @@ fn copy<T: Element, Out: bytemuck::Pod>(
             out_slots.extend(taken.clone().map(|nth| shift.wrapping_add(slots.get(nth) as u32)));
             out_values.extend(taken.map(|nth| convert(values.get(nth))));
         }
-        View::Thick(bits, values) => with_simd(
-            #[inline(always)]
-            move |simd| {
-                let (first, words) = (out_slots.len(), part.start / 64..part.end.div_ceil(64));
-                list_ones(simd, &bits[words.clone()], shift.wrapping_add(64 * words.start as u32), out_slots);
-                // The words at either end may reach beyond the part.
-                let [start, end] = [part.start, part.end].map(|bound| {
-                    first + out_slots[first..].partition_point(|slot| slot.wrapping_sub(shift) < bound as u32)
-                });
-                out_slots.truncate(end);
-                out_slots.drain(first..start);
-                let value = |&slot: &u32| convert(values[slot.wrapping_sub(shift) as usize]);
-                out_values.extend(out_slots[first..].iter().map(value));
-            },
-        ),
+        View::Marked(marked) => {
+            let count = list(marked.bits, part.clone(), shift, out_slots).len();
+            out_values.extend(marked.values_from(part.start)[..count].iter().map(|&value| convert(value)));
+        }
+        View::Thick(bits, values) => {
+            let slots = list(bits, part, shift, out_slots);
+            at_full_speed(
+                #[inline(always)]
+                move || {
+                    out_values
+                        .extend(slots.iter().map(|slot| convert(values[slot.wrapping_sub(shift) as usize])))
+                },
+            )
+        }
     }
+}
+
+/// Appends the marked slots in `part` of a bitmap, plus `shift`, and gives those.
+fn list<'a>(bits: &[u64], part: Range<usize>, shift: u32, slots: &'a mut Vec<u32>) -> &'a [u32] {
+    let (first, words) = (slots.len(), part.start / 64..part.end.div_ceil(64));
+    with_simd(
+        #[inline(always)]
+        |simd| list_ones(simd, &bits[words.clone()], shift.wrapping_add(64 * words.start as u32), slots),
+    );
+    // The words at either end may reach beyond the part.
+    let [start, end] = [part.start, part.end]
+        .map(|bound| first + slots[first..].partition_point(|slot| slot.wrapping_sub(shift) < bound as u32));
+    slots.truncate(end);
+    slots.drain(first..start);
+    &slots[first..]
 }

@@ -1,6 +1,7 @@
 //! A pool of blocks' memory. A page fault costs several times as much as writing the page.
 
-use super::{Block, Packed};
+use super::packed::{Packed, Page};
+use super::{Block, PACKED_RATIO};
 use coscatter_os::memory::{Buffer, Mapping, uninterrupted};
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,8 @@ pub(crate) const REMEMBERED_ROUNDS: usize = 8;
 
 /// Keeps the memory of a dropped block for the next of its size, so that a steady job takes no page faults.
 ///
-/// For each size, that is at most a dense array with its bitmaps, and room for packed values of a sixteenth of that.
+/// For each size, that is a dense array with its bitmaps, and pages for packed values of a sixteenth of that. Where the last blocks
+/// have had no need of an array, it is pages for half of one.
 /// A large array that it cannot use waits for [`free_some`](Recycler::free_some).
 ///
 /// Invariant: the spares and the blocks, as if dense, take no more than `keep + 1` of the largest. Only the spare
@@ -54,13 +56,33 @@ struct Spare {
     block_words: usize,
     /// With an empty vector for bitmaps.
     array: Option<(Buffer<u64>, Vec<u64>)>,
-    /// Empty.
-    thin: Vec<u64>,
+    pages: Vec<Page>,
+    /// Whether a block of this size has become half full, or been asked for its dense array, while this was the latest.
+    needed_array: bool,
+}
+
+/// What the last blocks of a size suggest for the next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Outlook {
+    Unknown,
+    Packed,
+    Dense,
 }
 
 impl Spare {
     fn take(&mut self) -> Spare {
-        std::mem::replace(self, Spare { block_words: self.block_words, ..Spare::default() })
+        let Spare { block_words, needed_array, .. } = *self;
+        std::mem::replace(self, Spare { block_words, needed_array, ..Spare::default() })
+    }
+
+    fn page_words(&self) -> usize {
+        self.pages.iter().map(|page| page.len()).sum()
+    }
+
+    /// Gives back the pages beyond so many `words`.
+    fn trim_pages(&mut self, mut words: usize) -> Vec<Page> {
+        let fits = |page: &&Page| words.checked_sub(page.len()).map(|left| words = left).is_some();
+        self.pages.split_off(self.pages.iter().take_while(fits).count())
     }
 
     fn array_words(&self) -> usize {
@@ -84,9 +106,34 @@ impl Spares {
         self.recent.iter_mut().find(|spare| spare.block_words == block.dense_words())
     }
 
+    /// A program may scatter a few fields of one size in turn, or look at the dense array only now and then.
+    fn outlook(&self, block_words: usize) -> Outlook {
+        let alike = self.recent.iter().filter(|spare| spare.block_words == block_words);
+        match (alike.clone().count(), alike.filter(|spare| spare.needed_array).count()) {
+            (0, _) => Outlook::Unknown,
+            (all, needed) if 4 * needed >= all => Outlook::Dense,
+            _ => Outlook::Packed,
+        }
+    }
+
     /// Restores the invariant, from the oldest spare on. Gives back what is to be freed.
     fn shed(&mut self, block_words: u64) -> Vec<(Option<Buffer<u64>>, Spare)> {
         let mut shed = Vec::from_iter(self.recent.drain(self.recent.len().min(REMEMBERED_ROUNDS)..));
+        for nth in 0..self.recent.len() {
+            let (outlook, spare) = (self.outlook(self.recent[nth].block_words), &mut self.recent[nth]);
+            let (array, pages) = match outlook {
+                Outlook::Dense => (None, spare.trim_pages(few_page_words(spare.block_words))),
+                _ => (
+                    spare.array.take(),
+                    spare.trim_pages(few_page_words(spare.block_words).max(spare.block_words / 2)),
+                ),
+            };
+            shed.extend((array.is_some() || !pages.is_empty()).then(|| Spare {
+                array,
+                pages,
+                ..Spare::default()
+            }));
+        }
         let largest = self.recent.iter().map(|spare| counted(spare.block_words)).max().unwrap_or(0);
         let room = (largest * (u64::from(self.keep) + 1)).saturating_sub(block_words);
         let has_array = self.round_has_array.upgrade().map(|has| has.load(Relaxed));
@@ -98,7 +145,7 @@ impl Spares {
             words = 0;
         }
         for spare in self.recent.iter_mut().skip(1) {
-            match (spare.array_words() + spare.thin.capacity()) as u64 {
+            match (spare.array_words() + spare.page_words()) as u64 {
                 more if more > room.saturating_sub(words) => shed.push(spare.take()),
                 more => words += more,
             }
@@ -107,6 +154,12 @@ impl Spares {
             shed.into_iter().map(|mut it| (it.array.take().and_then(|(words, _)| self.discard(words)), it)),
         )
     }
+}
+
+/// Pages for a sixteenth of a block, of which those of a small one may be half empty.
+fn few_page_words(block_words: usize) -> usize {
+    let words = block_words / PACKED_RATIO as usize;
+    words + (words + 256).min(64 << 10)
 }
 
 /// No array is larger, and sums of such sizes don't overflow.
@@ -145,9 +198,9 @@ impl Block {
     pub(super) fn adopt_spares(&mut self, recycler: &Recycler) {
         let (block_words, mut spares) = (self.dense_words(), recycler.spares());
         let all = recycler.0.block_words.fetch_add(counted(block_words), Relaxed) + counted(block_words);
-        let Spare { array, thin, .. } = spares.of(self).map(Spare::take).unwrap_or_default();
-        spares.recent.push_front(Spare { block_words, array, thin: Vec::new() });
-        self.packed = Packed { thin, ..Packed::default() }.into();
+        let Spare { array, pages, .. } = spares.of(self).map(Spare::take).unwrap_or_default();
+        (self.outlook, self.packed) = (spares.outlook(block_words), Packed::new(self.len, pages));
+        spares.recent.push_front(Spare { block_words, array, ..Spare::default() });
         let _freed_unlocked = (spares.shed(all), drop(spares));
     }
 
@@ -185,13 +238,23 @@ impl Block {
         });
     }
 
-    /// Does nothing while they are being read.
-    pub(super) fn give_up_packed(&self) {
-        let taken = self.packed.try_write().map(|mut packed| std::mem::take(&mut *packed));
-        let Ok(Packed { mut thin, .. }) = taken else { return };
-        thin.clear();
-        if thin.capacity() > 0 {
-            self.recycler.with(|spares| Some(std::mem::replace(&mut spares.of(self)?.thin, thin)));
+    pub(super) fn note_need_of_array(&self) {
+        if !self.needs_array.load(Relaxed) {
+            let noted = self.recycler.with(|spares| spares.of(self).map(|spare| spare.needed_array = true));
+            self.needs_array.store(noted.is_some(), Relaxed);
+        }
+    }
+
+    /// Leaves those that are being read. Beside a dense array only a few are kept.
+    pub(super) fn give_up_moved_pages(&self) {
+        let mut pages = self.packed.take_moved();
+        if !pages.is_empty() {
+            let most = self.dense.get().map_or(usize::MAX, |_| few_page_words(self.dense_words()));
+            self.recycler.with(|spares| {
+                let spare = spares.of(self)?;
+                spare.pages.append(&mut pages);
+                Some(spare.trim_pages(most))
+            });
         }
     }
 }
@@ -260,6 +323,37 @@ mod tests {
         }
         fresh_arrays((0..1000).map(|seed| 64 << (coscatter_base::mix(seed) % 4)));
         fresh_arrays([4096, 4000].into_iter().cycle().take(60));
+    }
+
+    /// Makes blocks in turn, in which one value in `step` is touched, and asks some for their slice. Says which were dense before that.
+    fn are_dense(blocks: impl IntoIterator<Item = (usize, bool)>) -> Vec<bool> {
+        let recycler = Recycler::default();
+        let make = |(step, is_asked): (usize, bool)| {
+            let slots = Vec::from_iter((0..1 << 20).step_by(step));
+            let run = crate::combine::Run { words: vec![1; slots.len()], slots, ..Default::default() };
+            let (_round, mut block) =
+                (recycler.open_round(1), Block::new(coscatter_base::Type::U64, 1 << 20, 0, &recycler));
+            block.insert(0, 1 << 20, &run).unwrap();
+            let is_dense = block.is_dense();
+            assert!(
+                !is_asked || block.values::<u64>().unwrap().iter().sum::<u64>() == run.words.len() as u64
+            );
+            is_dense
+        };
+        blocks.into_iter().map(make).collect()
+    }
+
+    #[test]
+    fn a_block_is_dense_only_while_the_last_ones_were_half_full_or_asked_for_their_slice() {
+        assert_eq!(are_dense([(3, false); 3]), [false; 3]);
+        assert_eq!(are_dense([(3, true); 3]), [false, true, true]);
+        assert_eq!(are_dense([(3, false), (1, false), (1, false)]), [false, false, true]);
+        assert!(are_dense([(1, false), (3, false)].into_iter().cycle().take(20))[2..].iter().all(|&it| it));
+        let rarely_asked = are_dense((0..30).map(|nth| (3, nth % 10 == 9)));
+        assert!(!rarely_asked.contains(&true));
+        assert!(
+            !are_dense([(1, false); 9].into_iter().chain([(3, false); REMEMBERED_ROUNDS])).pop().unwrap()
+        );
     }
 
     #[test]

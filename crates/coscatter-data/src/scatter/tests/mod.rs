@@ -172,7 +172,8 @@ fn a_block_becomes_dense_by_what_it_holds_and_not_by_what_its_first_sweeps_sugge
         running.settle(&mut |_, _| {}).unwrap();
         running.members[0].exchange.take_result().unwrap().0.is_dense()
     };
-    assert!(is_dense(|_| 1 << 20, |n, _| 8 * n));
+    assert!(is_dense(|_| 5 << 20, |n, _| n));
+    assert!(!is_dense(|_| 1 << 23, |n, _| 8 * n));
     // These end after a 32nd of the block, are thin, or lie further on.
     let aims: [fn(u64, u64) -> u64; 3] = [|n, _| 8 * n, |n, _| 32 * n, |n, _| (1 << 23) + 8 * n];
     assert_eq!(aims.map(|aim| is_dense(|_| 1 << 18, aim)), [false; 3]);
