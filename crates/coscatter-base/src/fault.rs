@@ -65,7 +65,7 @@ pub enum BadInput {
     #[error("the layout has {blocks} blocks for {ranks} ranks")]
     LayoutRanks { blocks: u64, ranks: u32 },
     /// The layout has no components, or too many.
-    #[error("a cell must have 1 to 1,024 components, not {components}")]
+    #[error("a cell must have 1 to 65,536 components, not {components}")]
     Components { components: u32 },
     /// The caller refused its own arguments, as a binding does with a null pointer.
     #[error("{why}")]

@@ -374,6 +374,13 @@ impl Layout {
         self.grid.as_ref().map_or(indices.count(), |grid| indices.count() / grid.dimensions)
     }
 
+    /// The components in the widest of equal parts of a cell that have at most `most` each, or 1.
+    #[doc(hidden)]
+    pub fn widest_part(&self, most: usize) -> u32 {
+        let most = (self.components() as usize).min(most) as u32;
+        (2..=most).rfind(|&width| self.components().is_multiple_of(width)).unwrap_or(1)
+    }
+
     /// Like [`count`](Layout::count), and sees that no index is left over.
     pub fn checked_count(&self, indices: Cells) -> Result<usize, BadInput> {
         let (count, dimensions) = (self.count(indices), self.dimensions());

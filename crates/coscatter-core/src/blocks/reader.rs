@@ -31,6 +31,8 @@ pub(crate) enum Reading {
 struct Read {
     record: Record,
     layout: Layout,
+    /// The values that one place of a question stands for: those of a cell, or an equal part of one that a question has no room for.
+    width: usize,
     /// Each has cells of one owner, until their values take their place.
     runs: Vec<Vec<u64>>,
     /// The runs that have not been asked for yet, and the number of those that are under way.
@@ -97,7 +99,8 @@ impl Reader {
             VecDeque::from_iter(runs.iter().enumerate().filter_map(|(at, run)| Some((owner(run)?, at))));
         // Each rank begins with the owners after itself, so that not all ask the same one first.
         waiting.rotate_left(waiting.iter().take_while(|(owner, _)| *owner <= mail.me).count());
-        self.reads.insert(id, Read { record, layout: layout.clone(), runs, waiting, open: 0 });
+        let width = layout.widest_part(self.settings.job_config.read_values()) as usize;
+        self.reads.insert(id, Read { record, layout: layout.clone(), width, runs, waiting, open: 0 });
         self.ask_more(mail, holders, id);
     }
 
@@ -116,8 +119,12 @@ impl Reader {
                 return;
             };
             // Values are taken from the tail on, so none overwrites a cell that is still to be asked for.
-            let positions = 0..read.runs[run].len();
-            read.runs[run].resize(positions.len() * read.record.spec.components as usize, 0);
+            let (cells, parts) = (&mut read.runs[run], read.layout.components() as usize / read.width);
+            let (positions, start) = (0..cells.len() * parts, read.layout.block(owner.index()).start);
+            cells.resize(positions.len() * read.width, 0);
+            for at in positions.clone().rev().take_while(|_| parts > 1) {
+                cells[at] = start + (cells[at / parts] - start) * parts as u64 + (at % parts) as u64;
+            }
             read.open += 1;
             let holders = holders.of(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
             let (began, stalled_since, inquest) = (mail.now, mail.now, None);
@@ -134,8 +141,8 @@ impl Reader {
         self.pursue(mail, self.next_nonce);
     }
 
-    fn chunk(&self, question: &Question, record: &Record) -> Range<usize> {
-        let cells = (self.settings.job_config.read_values() / record.spec.components.max(1) as usize).max(1);
+    fn chunk(&self, question: &Question, width: usize) -> Range<usize> {
+        let cells = self.settings.job_config.read_values() / width;
         question.positions.end - cells.min(question.positions.len())..question.positions.end
     }
 
@@ -144,9 +151,8 @@ impl Reader {
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(read) = self.reads.get(&question.read) else { return };
         let (chunk, owner) =
-            (&read.runs[question.run][self.chunk(&question, &read.record)], question.owner.index());
-        let (block, components, now) =
-            (read.record.block(question.owner), read.record.spec.components, mail.now);
+            (&read.runs[question.run][self.chunk(&question, read.width)], question.owner.index());
+        let (block, components, now) = (read.record.block(question.owner), read.width as u32, mail.now);
         let mut best = None;
         for (holder, asked) in question.holders.iter_mut().filter(|(_, asked)| *asked != Asked::Missing) {
             let health = mail.channels.health(now, *holder);
@@ -210,8 +216,8 @@ impl Reader {
             }
         }
         let Some(mut question) = self.questions.remove(&nonce) else { return };
-        let Some(record) = self.reads.get(&question.read).map(|read| read.record) else { return };
-        let (chunk, components) = (self.chunk(&question, &record), record.spec.components as usize);
+        let Some(components) = self.reads.get(&question.read).map(|read| read.width) else { return };
+        let chunk = self.chunk(&question, components);
         if values.len() != chunk.len() * components {
             self.questions.insert(nonce, question);
             return self.refusal(mail, from, nonce, Refusal::Missing);

@@ -120,16 +120,19 @@ pub(crate) fn tiling(job_config: &JobConfig, spec: &Spec, layout: &Layout) -> Op
 pub(crate) fn of_gather(
     settings: &Settings,
     topology: &Topology,
-    tiling: &Tiling,
+    (tiling, unit_values): (&Tiling, u64),
 ) -> (Option<Tiling>, usize) {
-    /// A value, and its slot in a wish and in a request.
-    const SLOT_BYTES: u64 = 12;
+    /// The answer for a larger tile would not stay in the cache.
+    const MOST_TILE_VALUES: u64 = 128 << 10;
+    // Its values, and its number in a wish and in a request.
+    let slot_bytes = 8 * unit_values + 4;
     let (layout, hosts) = (tiling.layout(), (0..topology.hosts() as u32).map(Host));
     let local_ranks = hosts.map(|host| topology.members(host).len() as u64).max().unwrap_or(1);
-    let bytes =
-        settings.job_config.accumulator_bytes(layout.largest_block() * u64::from(layout.components())) / 2;
-    let window = (bytes / SLOT_BYTES / (local_ranks + 1)).max(1 << LEAST_SHIFT);
-    (Tiling::new(layout, tiling.shift().min(window.ilog2())), window as usize)
+    let block_values = (layout.largest_block() * u64::from(layout.components())).saturating_mul(unit_values);
+    let bytes = settings.job_config.accumulator_bytes(block_values) / 2;
+    let window = (bytes / slot_bytes / (local_ranks + 1)).max(1 << LEAST_SHIFT);
+    let shift = tiling.shift().min(window.min(MOST_TILE_VALUES / unit_values).ilog2());
+    (Tiling::new(layout, shift), window as usize)
 }
 
 impl Budget {

@@ -2,6 +2,7 @@
 
 use super::budget::{self, Budget};
 use super::error::ExchangeError;
+use super::units;
 use crate::combine::Entry;
 use crate::plan::{Bucket, LinkSpeed, Plan, Routes};
 use coscatter_base::{
@@ -33,6 +34,8 @@ pub(crate) struct Context {
     pub is_gather: bool,
     /// About how many entries the plan expects in all, after each host has merged its own. 0 if nothing is known.
     entries: u64,
+    /// The values that a slot stands for. Only a gather's [`units`] have several, and its layout and spec count those.
+    pub unit_values: usize,
     /// See [`Workspace::follows_wide_round`](crate::Workspace::follows_wide_round).
     pub follows_wide_round: bool,
     /// The most ranks of other hosts whose credit one rank must have room for.
@@ -63,6 +66,7 @@ impl Context {
             budget: Budget::unplanned(&spec),
             is_gather: false,
             entries: 0,
+            unit_values: 1,
             follows_wide_round: false,
         })
     }
@@ -74,10 +78,21 @@ impl Context {
         spec: Spec,
         layout: &Layout,
     ) -> Result<(Context, usize), ExchangeError> {
-        let context = Context::new(settings, roster, spec, layout)?;
-        let (tiling, window) = budget::of_gather(settings, context.topology(), &context.routes.tiling);
+        let (unit_values, layout) = (units::values(layout) as usize, &units::layout(layout));
+        let context =
+            Context::new(settings, roster, Spec { components: layout.components(), ..spec }, layout)?;
+        let (tiling, window) =
+            budget::of_gather(settings, context.topology(), (&context.routes.tiling, unit_values as u64));
         let routes = Routes::direct(tiling.ok_or(ExchangeError::TooLarge(settings.rank))?);
-        Ok((Context { routes, is_gather: true, peers: context.topology().hosts(), ..context }, window))
+        Ok((
+            Context { routes, is_gather: true, unit_values, peers: context.topology().hosts(), ..context },
+            window,
+        ))
+    }
+
+    /// What the values of a slot take.
+    pub fn unit_bytes(&self) -> usize {
+        self.unit_values * self.spec.ty.bytes()
     }
 
     /// Takes the plan's routes.

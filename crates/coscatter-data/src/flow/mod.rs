@@ -19,3 +19,4 @@ pub(crate) mod pace;
 pub(crate) mod pattern_version;
 mod stream;
 pub(crate) mod tally;
+pub(crate) mod units;

@@ -131,7 +131,7 @@ impl Aggregator {
             request.send(&mut tools.outbox, (to, Kind::Requests), data);
             effort += 256 * wishes.len() + slots;
             self.held_bytes += size_of::<Open>();
-            let bytes = if is_far { slots * context.spec.ty.bytes() } else { 0 };
+            let bytes = if is_far { slots * context.unit_bytes() } else { 0 };
             self.awaited_bytes += bytes;
             self.open.insert(self.requests, Open { part, united, wishes, slots, bytes });
             self.requests += 1;

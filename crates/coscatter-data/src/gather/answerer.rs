@@ -140,7 +140,7 @@ impl Answerer {
         if self.cached_values > layout.largest_block() * u64::from(layout.components()) {
             return Err(Malformed("an intermediate is asked for more than a block").into());
         }
-        let (mut table, bytes) = (Vec::new(), part.slots().end * context.spec.ty.bytes());
+        let (mut table, bytes) = (Vec::new(), part.slots().end * context.unit_bytes());
         Allowance::take(bytes).ok_or(ExchangeError::NoMemory(bytes))?;
         table.try_reserve_exact(bytes).map_err(|_| ExchangeError::NoMemory(bytes))?;
         table.resize(bytes, 0);
@@ -203,7 +203,7 @@ impl Answerer {
         let cached = self.cache.get_mut(number as usize).ok_or(unasked)?;
         let (set, waiting) = cached.awaited.pop_front().ok_or(unasked)?;
         waiting.into_iter().for_each(|request| self.due.push(context, request));
-        let (slots, size) = (tools.sets.decode(cached.part, &set)?, context.spec.ty.bytes());
+        let (slots, size) = (tools.sets.decode(cached.part, &set)?, context.unit_bytes());
         for (value, &slot) in tools.answers.values(values, slots.len())?.chunks(size).zip(slots) {
             cached.table[slot as usize * size..][..size].copy_from_slice(value);
         }
@@ -228,11 +228,11 @@ impl Answerer {
                 let slots = tools.sets.read(request.part, &request.set)?.count();
                 let record = Record::Request(Ticket::Gateway(number), request.part, request.answerer);
                 record.send(&mut tools.outbox, (request.answerer, Kind::Requests), &request.set);
-                self.handed_on.insert(number, (request, slots * context.spec.ty.bytes()));
+                self.handed_on.insert(number, (request, slots * context.unit_bytes()));
                 (self.handed_on_bytes, effort) =
-                    (self.handed_on_bytes + slots * context.spec.ty.bytes(), effort + 64 + slots);
+                    (self.handed_on_bytes + slots * context.unit_bytes(), effort + 64 + slots);
             } else {
-                effort += 64 + self.answer(context, (tools, block), request)?;
+                effort += 64 + context.unit_values * self.answer(context, (tools, block), request)?;
             }
         }
         Ok(effort > 0)
@@ -253,7 +253,7 @@ impl Answerer {
         Ok(())
     }
 
-    /// Gives the number of values.
+    /// Gives the number of slots.
     fn answer(
         &mut self,
         context: &Context,
@@ -262,7 +262,7 @@ impl Answerer {
     ) -> Result<usize, ExchangeError> {
         let table = match context.routes.tiling.place(part.base()) {
             (owner, offset) if owner == context.me() => {
-                &block.ok_or(ExchangeError::Withdrawn)?[offset as usize * context.spec.ty.bytes()..]
+                &block.ok_or(ExchangeError::Withdrawn)?[offset as usize * context.unit_bytes()..]
             }
             _ => &self.cache[self.numbers[&part]].table,
         };

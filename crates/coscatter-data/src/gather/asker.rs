@@ -283,7 +283,8 @@ impl Asker {
             }
             while tile.read < tile.extents.len() && effort < 2 * QUANTUM {
                 let extent = tile.extents[tile.read];
-                (tile.read, effort) = (tile.read + 1, effort + 16 + extent.len as usize);
+                let weight = tools.answers.unit_values.div_ceil(4);
+                (tile.read, effort) = (tile.read + 1, effort + 16 + weight * extent.len as usize);
                 let next = stager.start_of(&tile.extents[tile.read..]);
                 stager.answer((extent, next), (&self.ranks, &self.values), output);
             }
@@ -304,8 +305,8 @@ impl Asker {
     }
 
     /// With the room that it keeps for answers.
-    pub fn bytes(&self) -> usize {
-        self.cost * size_of::<Entry>() + self.values.len() + self.staged.len() * size_of::<Tile>()
+    pub fn bytes(&self, context: &Context) -> usize {
+        self.cost * (8 * context.unit_values + 2) + self.values.len() + self.staged.len() * size_of::<Tile>()
     }
 }
 

@@ -1,5 +1,7 @@
 //! A gather: the scatter backwards, after Shankar and Ranka's random access read.
 //!
+//! Its slots are [`units`](crate::flow::units), so a cell is asked for as a whole, however many components it has.
+//!
 //! A source partitions its indices by tile, as it does writes, each with its place in the output. For each tile it sends its
 //! slots to the *aggregators* of its host, which unite them, so that a slow link carries a cell once. The bucket's merger *answers* with
 //! values alone: it is the owner, or for a range that the plan has moved an *intermediate*, which gets each value from the owner once.
@@ -49,6 +51,7 @@ struct Tools {
 
 /// One rank's part in a gather. It holds the caller's arrays until it ends, since others may ask until then.
 pub struct Gather {
+    call: (Spec, Layout),
     context: Context,
     topic: Topic,
     arrays: Option<Box<dyn Gathering>>,
@@ -90,7 +93,8 @@ impl Gather {
         let topic = Topic::Exchange(epoch, round, (spec.digest() ^ 2).to_le_bytes());
         let mut outbox = Outbox::new(&context, encode(&topic), workspace.messages.clone());
         (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
-        let (visit, dictionary) = pattern.map(|it| PatternUse::begin(&context, (epoch, round), it)).unzip();
+        let (visit, dictionary) =
+            pattern.map(|it| PatternUse::begin(&context, (epoch, round), it.for_gathers())).unzip();
         outbox.dictionary = dictionary.unwrap_or_default();
         let order = visit.as_ref().map(PatternUse::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
@@ -100,7 +104,8 @@ impl Gather {
             aggregator: Aggregator::new(&context),
             answerer: Answerer::default(),
             pieces: Pieces::default(),
-            tools: Tools { outbox, sets: Sets::default(), answers: Answers::new(spec.ty) },
+            tools: Tools { outbox, sets: Sets::default(), answers: Answers::new(&context) },
+            call: (spec, layout.clone()),
             context,
             topic,
             arrays: Some(arrays),
@@ -155,12 +160,12 @@ impl Gather {
 
     /// What its caller has asked for.
     pub fn call(&self) -> (Spec, &Layout) {
-        (self.context.spec, self.context.routes.tiling.layout())
+        (self.call.0, &self.call.1)
     }
 
     /// The cells of each block that a sweep has.
     pub fn sweep_cells(&self) -> u64 {
-        self.context.routes.tiling.sweep_values().div_ceil(self.call().1.components().into())
+        self.context.routes.tiling.sweep_values().div_ceil(self.context.spec.components.into())
     }
 
     /// Takes in a message, without its address.
@@ -241,7 +246,7 @@ impl Gather {
         worked |= aggregator.work(context, tools, window_bytes)?;
         tools.outbox.flush();
         if worked {
-            let stages = stager.bytes() + asker.bytes() + aggregator.bytes() + answerer.bytes();
+            let stages = stager.bytes() + asker.bytes(context) + aggregator.bytes() + answerer.bytes();
             let held = (stages + tools.outbox.bytes() + context.routes.bytes()) as u64;
             tools.outbox.stats.peak_buffer_bytes = tools.outbox.stats.peak_buffer_bytes.max(held);
         }
@@ -259,7 +264,8 @@ impl Gather {
 
     /// The values that this rank has asked for and answered so far.
     pub fn entries(&self) -> u64 {
-        self.tools.outbox.stats.writes + self.tools.outbox.stats.entries_merged
+        (self.tools.outbox.stats.writes + self.tools.outbox.stats.entries_merged)
+            * self.context.unit_values as u64
     }
 
     /// Whether the output is whole. Others may still ask.
@@ -287,6 +293,28 @@ impl Gather {
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.stager.end(&mut workspace.source);
         workspace.messages.end_round(self.context.settings.job_config.stocked_payload_bytes(0, 0));
-        self.tools.outbox.stats
+        let mut stats = self.tools.outbox.stats;
+        let Stats {
+            writes,
+            entries_combined,
+            entries_sent,
+            entries_merged,
+            entries_forwarded,
+            entries_sorted,
+            entries_streamed,
+            ..
+        } = &mut stats;
+        for units in [
+            writes,
+            entries_combined,
+            entries_sent,
+            entries_merged,
+            entries_forwarded,
+            entries_sorted,
+            entries_streamed,
+        ] {
+            *units *= self.context.unit_values as u64;
+        }
+        stats
     }
 }

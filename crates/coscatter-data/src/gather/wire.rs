@@ -8,6 +8,7 @@ use crate::flow::context::Context;
 use crate::flow::inbox::Turn;
 use crate::flow::message::begin_record;
 use crate::flow::outbox::{Kind, Outbox};
+use crate::flow::units::{self, with_size};
 use bytes::Bytes;
 use coscatter_base::{Malformed, Rank, Type};
 use coscatter_os::cpu::{at_full_speed, prefetch};
@@ -15,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// The values of so many slots make the longest message that a fast link should carry.
-const MOST_PART_SLOTS: usize = 32 << 10;
+/// So many values make the longest message that a fast link should carry.
+const MOST_PART_VALUES: usize = 32 << 10;
 /// Fewer slots or values are shorter as they are.
 const FEWEST_CODED: usize = 12;
 const AHEAD_BYTES: usize = 2048;
@@ -38,7 +39,10 @@ impl Part {
     /// The same on all ranks. A request for so many slots takes at most a quarter of its credit.
     fn most_slots(context: &Context) -> u64 {
         let credit_bytes = context.credit_bytes();
-        1 << MOST_PART_SLOTS.min(2 * credit_bytes).min(context.routes.tiling.slots()).ilog2()
+        1 << (MOST_PART_VALUES / context.unit_values)
+            .min(2 * credit_bytes)
+            .min(context.routes.tiling.slots())
+            .ilog2()
     }
 
     /// Itself, if it lies in one block and could be a part.
@@ -142,7 +146,7 @@ impl Pieces {
     pub fn add(&mut self, key: (Rank, Ticket), piece: &[u8]) -> Result<(), Malformed> {
         let earlier = self.0.entry(key).or_default();
         earlier.extend_from_slice(piece);
-        if earlier.len() <= 8 * MOST_PART_SLOTS {
+        if earlier.len() <= 8 * MOST_PART_VALUES {
             Ok(())
         } else {
             Err(Malformed("an answer longer than any part"))
@@ -173,31 +177,37 @@ impl Slots<'_> {
 
     /// Copies their `values` from a table, which has one for each slot of the set that they are `among`, or else for every slot.
     #[inline(always)]
-    fn pick<const BYTES: usize>(self, (table, among): (&[u8], Option<&Ranks>), values: &mut [u8]) {
-        let (table, mut values) = (table.as_chunks::<BYTES>().0, values.as_chunks_mut().0);
+    fn pick(self, (table, among): (&[u8], Option<&Ranks>), mut values: &mut [u8], size: usize) {
         let bits = match self {
             Slots::Marked(bits) => bits,
             Slots::Listed(slots) => {
-                for (value, &slot) in values.iter_mut().zip(slots) {
-                    *value = table[if let Some(all) = among { all.rank(slot as u16) } else { slot as usize }];
+                for (value, &slot) in values.chunks_exact_mut(size).zip(slots) {
+                    let nth = if let Some(all) = among { all.rank(slot as u16) } else { slot as usize };
+                    value.copy_from_slice(units::nth(table, nth, size));
                 }
                 return;
             }
         };
         for (nth, &(mut word)) in bits.iter().enumerate() {
-            let these = values.split_off_mut(..word.count_ones() as usize).unwrap_or_default();
+            let these = values.split_off_mut(..word.count_ones() as usize * size).unwrap_or_default();
             if let Some(all) = among {
-                let (table, others) = (&table[all.rank(64 * nth as u16)..], all.bits[nth]);
-                for value in these {
-                    (*value, word) =
-                        (table[(others & (word - 1) & !word).count_ones() as usize], word & (word - 1));
+                let (table, others) = (&table[all.rank(64 * nth as u16) * size..], all.bits[nth]);
+                for value in these.chunks_exact_mut(size) {
+                    value.copy_from_slice(units::nth(
+                        table,
+                        (others & (word - 1) & !word).count_ones() as usize,
+                        size,
+                    ));
+                    word &= word - 1;
                 }
             } else {
-                // Most lines are needed, and a block is in no cache.
-                let table = &table[64 * nth..];
-                (0..BYTES).for_each(|line| prefetch::<u8>(table.as_ptr().cast(), AHEAD_BYTES + 64 * line));
-                for value in these {
-                    (*value, word) = (table[word.trailing_zeros() as usize], word & (word - 1));
+                // A block is in no cache. Unless a unit fills a line, most lines are needed.
+                let table = &table[64 * nth * size..];
+                let lines = if size < 64 { size } else { 0 };
+                (0..lines).for_each(|line| prefetch(table.as_ptr(), AHEAD_BYTES + 64 * line));
+                for value in these.chunks_exact_mut(size) {
+                    value.copy_from_slice(units::nth(table, word.trailing_zeros() as usize, size));
+                    word &= word - 1;
                 }
             }
         }
@@ -320,26 +330,33 @@ impl Sets {
 /// Makes answers from tables of values, and reads them. It knows only their size, so every bit survives.
 pub(super) struct Answers {
     ty: Type,
+    pub unit_values: usize,
     run: Run,
     plain: Vec<u8>,
     coded: Vec<u8>,
 }
 
 impl Answers {
-    pub fn new(ty: Type) -> Answers {
-        Answers { ty, run: Run::default(), plain: Vec::new(), coded: Vec::new() }
+    pub fn new(context: &Context) -> Answers {
+        Answers {
+            ty: context.spec.ty,
+            unit_values: context.unit_values,
+            run: Run::default(),
+            plain: Vec::new(),
+            coded: Vec::new(),
+        }
     }
 
     /// The values of `slots`, which all lie in the table. See [`Slots::pick`].
     pub fn pick(&mut self, table: (&[u8], Option<&Ranks>), slots: Slots, is_for_slow_link: bool) -> &[u8] {
-        let (size, count) = (self.ty.bytes(), slots.count());
+        let (size, count) = (self.ty.bytes(), slots.count() * self.unit_values);
         let length = 1 + count * size;
         self.plain.resize(self.plain.len().max(length), 0);
         self.plain[0] = PLAIN;
-        let values = &mut self.plain[1..];
+        let (values, unit_bytes) = (&mut self.plain[1..], size * self.unit_values);
         at_full_speed(
             #[inline(always)]
-            move || if size == 8 { slots.pick::<8>(table, values) } else { slots.pick::<4>(table, values) },
+            move || with_size!(unit_bytes => slots.pick(table, values, unit_bytes)),
         );
         let plain = &self.plain[..length];
         // A short float has too few spare bits.
@@ -369,9 +386,9 @@ impl Answers {
         &self.coded
     }
 
-    /// The values of an answer, which must be `count`.
-    pub fn values(&mut self, data: &Bytes, count: usize) -> Result<Bytes, Malformed> {
-        let size = self.ty.bytes();
+    /// The values of an answer, which must be those of so many `slots`.
+    pub fn values(&mut self, data: &Bytes, slots: usize) -> Result<Bytes, Malformed> {
+        let (size, count) = (self.ty.bytes(), slots * self.unit_values);
         let values = match &data[..] {
             [PLAIN, ..] => data.slice(1..),
             [CODED, run @ ..] if run.len() < count * size => {

@@ -9,13 +9,14 @@ mod memory;
 pub(crate) use memory::PatternUse;
 
 use super::flow::error::ExchangeError;
+use super::flow::units;
 use super::source::{MOST_COMPONENTS, Order};
 use coscatter_base::{BadInput, Cells, Host, JobConfig, Layout};
 use memory::{Kind, Memory};
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// One rank's indices, prepared for any number of rounds, of any operation and type.
 pub struct Pattern {
@@ -28,6 +29,8 @@ pub struct Pattern {
     /// Only the node locks it.
     memories: Mutex<BTreeMap<Kind, Memory>>,
     remembered_bytes: AtomicUsize,
+    /// The same indices in a gather's units, if those have several values.
+    of_units: OnceLock<Arc<Pattern>>,
 }
 
 impl Pattern {
@@ -67,6 +70,24 @@ impl Pattern {
         })
     }
 
+    /// What its gathers use. For cells of several components the first call takes as long as [`new`](Self::new), so a caller makes it.
+    ///
+    /// One that there was no memory for fails its round, and is not kept.
+    pub fn for_gathers(self: &Arc<Pattern>) -> Arc<Pattern> {
+        if self.order.is_err() || units::values(&self.layout) == 1 {
+            return self.clone();
+        }
+        match self
+            .of_units
+            .get()
+            .cloned()
+            .unwrap_or_else(|| self.with_components(units::layout(&self.layout).components()).into())
+        {
+            made if made.lacks_memory() => made,
+            made => self.of_units.get_or_init(|| made).clone(),
+        }
+    }
+
     fn of(
         (&job_config, host): (&JobConfig, Host),
         (layout, first_index): (Layout, u64),
@@ -74,8 +95,8 @@ impl Pattern {
     ) -> Pattern {
         let checked = check_layout(&layout, job_config.size).map_err(ExchangeError::from);
         let order = checked.and_then(|()| order((&job_config, host))).map(Arc::new);
-        let (memories, remembered_bytes) = Default::default();
-        Pattern { job_config, host, layout, first_index, order, memories, remembered_bytes }
+        let (memories, remembered_bytes, of_units) = Default::default();
+        Pattern { job_config, host, layout, first_index, order, memories, remembered_bytes, of_units }
     }
 
     /// The layout of its cells.
@@ -90,7 +111,9 @@ impl Pattern {
 
     /// The memory that it holds, as of the last round that used it.
     pub fn bytes(&self) -> usize {
-        self.order.as_ref().map_or(0, |order| order.bytes()) + self.remembered_bytes.load(Relaxed)
+        self.order.as_ref().map_or(0, |order| order.bytes())
+            + self.remembered_bytes.load(Relaxed)
+            + self.of_units.get().map_or(0, |it| it.bytes())
     }
 
     /// How many cells it names. None if they are bad.

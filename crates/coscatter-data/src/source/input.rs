@@ -7,6 +7,7 @@
 
 use super::checksum::Checksum;
 use super::filter::{Grains, filter};
+use super::lines::Lines;
 use super::sieve::Sieve;
 use crate::combine::Element;
 use crate::plan::{Exponents, Lane, Sampler, Tiling};
@@ -15,7 +16,9 @@ use coscatter_base::{BadInput, Cells, Layout, Values, Writes};
 use coscatter_os::cpu::{self, Simd};
 use std::ops::Range;
 
-pub(crate) const MOST_COMPONENTS: usize = 1024;
+pub(crate) const MOST_COMPONENTS: usize = 1 << 16;
+/// The values that a batch has room for, unless one write has more.
+const ROOM: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
 const BATCH: usize = 128;
 
@@ -44,17 +47,28 @@ pub(super) struct Onlookers<'a, 'b> {
 #[repr(C, align(64))]
 pub(super) struct Batch {
     cells: [u64; 2 * BATCH],
-    positions: [u64; MOST_COMPONENTS],
-    words: [u64; MOST_COMPONENTS],
+    positions: Lines<u64>,
+    words: Lines<u64>,
     /// Where the entries that passed the filter were among the values read, or their values as they came.
-    places: [u32; MOST_COMPONENTS],
+    places: Lines<u32>,
     /// The entries that have not been taken.
     left: Range<usize>,
 }
 
 impl Batch {
     pub fn new() -> Box<Batch> {
-        Box::new(Batch { cells: [0; _], positions: [0; _], words: [0; _], places: [0; _], left: 0..0 })
+        Box::new(Batch::with_room(ROOM))
+    }
+
+    #[cold]
+    fn with_room(values: usize) -> Batch {
+        Batch {
+            cells: [0; _],
+            positions: Lines::zeroed(values),
+            words: Lines::zeroed(values),
+            places: Lines::zeroed(values),
+            left: 0..0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,6 +94,9 @@ impl Batch {
         Onlookers { checksum, observer, outliers, sieve, grains }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
+        if self.words.len() < components {
+            *self = Batch::with_room(components);
+        }
         let mut end = tiling.layout().count(writes.cells);
         if sieve.as_ref().is_some_and(|sieve| sieve.skips_outside) {
             end = end.min(first + batch_writes(components));

@@ -12,6 +12,7 @@ mod filter;
 mod forecast;
 mod input;
 mod lender;
+mod lines;
 mod order;
 mod output;
 mod own;

@@ -4,6 +4,8 @@
 //! its cure: the values are partitioned by tiles of the output, and each of those is filled in the cache. The places of a page ascend, so
 //! unless the array has very many tiles, a page is partitioned already: its entries get their values where they lie, and its *runs* are listed.
 //!
+//! A unit of over 8 bytes does not fit an entry, and takes a good part of its line anyway. It is written directly.
+//!
 //! Invariant: any value may be written directly instead, so a lack of pages costs only time.
 
 use super::pool::Pool;
@@ -11,6 +13,7 @@ use super::radix::{Buffer, PARTITION_BYTES, Radix};
 use crate::combine::{Entry, Ranks};
 use crate::flow::context::QUANTUM;
 use crate::flow::message::Extent;
+use crate::flow::units::{self, with_size};
 use crate::plan::Tiling;
 use coscatter_base::{JobConfig, Layout};
 use coscatter_os::cpu::{at_full_speed, prefetch};
@@ -63,11 +66,12 @@ impl<const BYTES: usize> Answer<'_, BYTES> {
 }
 
 impl Output {
-    /// For the last `entries` of an output of so many `values`, when no pass needs pages or `buffers` any more.
-    pub fn new(job_config: &JobConfig, buffers: Vec<Buffer>, [entries, values]: [usize; 2]) -> Output {
+    /// For the last `entries` of an output of so many `values` of `size` bytes, when no pass needs pages or `buffers` any more.
+    pub fn new(job_config: &JobConfig, buffers: Vec<Buffer>, [entries, values, size]: [usize; 3]) -> Output {
         let tiles = values.div_ceil(1 << SHIFT);
         let pays = (FEWEST_TILES..=job_config.partition_bytes() / PARTITION_BYTES).contains(&tiles)
-            && SPARSEST * entries >= values;
+            && SPARSEST * entries >= values
+            && size <= size_of::<u64>();
         let Some(tiling) = Tiling::new(&Layout::blocks(values as u64, 1), SHIFT).filter(|_| pays) else {
             return Output { buffers, ..Output::default() };
         };
@@ -86,9 +90,8 @@ impl Output {
         (slots, values): (&Ranks, &[u8]),
         output: &mut [u8],
     ) {
-        let (answer, output) =
-            (Answer::<BYTES>(slots, values.as_chunks().0), output.as_chunks_mut::<BYTES>().0);
-        let (entries, last, mut rest) = (pool.entries(extent), output.len() - 1, extent);
+        let answer = Answer::<BYTES>(slots, values.as_chunks().0);
+        let (entries, last, mut rest) = (pool.entries(extent), output.len() / BYTES - 1, extent);
         let (count, reach) =
             (entries.len() as u64, entries[entries.len() - 1].word.wrapping_sub(entries[0].word));
         if let Some(radix) = self.radix.as_mut().filter(|_| reach >= SPARSEST as u64 * count) {
@@ -100,17 +103,7 @@ impl Output {
             }
             rest = partition(radix, pool, (extent, last), answer);
         }
-        let entries = pool.entries(rest);
-        entries.iter().take(AHEAD).for_each(|entry| prefetch(output.as_ptr(), entry.word as usize));
-        at_full_speed(
-            #[inline(always)]
-            move || {
-                for (at, &Entry { slot, word }) in entries.iter().enumerate() {
-                    entries.get(at + AHEAD).inspect(|later| prefetch(output.as_ptr(), later.word as usize));
-                    output[last.min(word as usize)] = answer.value(slot);
-                }
-            },
-        );
+        write(pool.entries(rest), (slots, values), output, BYTES);
         pool.release(extent);
     }
 
@@ -183,6 +176,33 @@ impl Output {
     }
 }
 
+/// Writes some entries' units of `size` bytes straight to their places. Shared memory is never trusted with an index, not even our own.
+pub(super) fn write(entries: &[Entry], (slots, values): (&Ranks, &[u8]), output: &mut [u8], size: usize) {
+    at_full_speed(
+        #[inline(always)]
+        move || {
+            with_size!(size => {
+                let (start, last_place) = (output.as_ptr(), output.len() / size - 1);
+                let Some(last_value) = (values.len() / size).checked_sub(1) else { return };
+                let fetch = |entry: &Entry| {
+                    let first = (entry.word as usize).wrapping_mul(size);
+                    prefetch(start, first);
+                    // An array is aligned to 16 bytes.
+                    if 16 % size != 0 {
+                        prefetch(start, first.wrapping_add(size - 1));
+                    }
+                };
+                entries.iter().take(AHEAD).for_each(fetch);
+                for (at, &Entry { slot, word }) in entries.iter().enumerate() {
+                    entries.get(at + AHEAD).into_iter().for_each(fetch);
+                    let value = units::nth(values, last_value.min(slots.rank(slot)), size);
+                    units::nth_mut(output, last_place.min(word as usize), size).copy_from_slice(value);
+                }
+            })
+        },
+    )
+}
+
 /// Partitions some entries' values by their places, of which `last` is the greatest. Gives those for which there was no page.
 fn partition<const BYTES: usize>(
     radix: &mut Radix,
@@ -231,7 +251,7 @@ fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_
         let region = std::sync::Arc::new(Region::anonymous(bytes).unwrap());
         let mut pool = Pool::new((region, bytes), (PAGE, values), (Default::default(), 1));
         let (mut output, mut written) =
-            (Output::new(&job_config, Vec::new(), [values; 2]), vec![0u32; values]);
+            (Output::new(&job_config, Vec::new(), [values, values, 4]), vec![0u32; values]);
         let (pages, mut expected) =
             (Vec::from_iter(std::iter::from_fn(|| pool.allocate(0, 0))), written.clone());
         pages.iter().skip(PAGES).for_each(|&page| pool.release(page));

@@ -195,10 +195,7 @@ impl Replay {
         (block, output): (&[u8], &mut [u8]),
         to: (&mut Pool, &mut Stats),
     ) -> (bool, Option<Staged>) {
-        match context.spec.ty.bytes() {
-            8 => self.work(context, Places::<8>::new(block, output), to),
-            _ => self.work(context, Places::<4>::new(block, output), to),
-        }
+        self.work(context, Places { block, output, size: context.unit_bytes() }, to)
     }
 
     fn work<W: Words>(

@@ -2,6 +2,7 @@
 //!
 //! Invariant: all passes cut the indices into the same batches. It decides for each batch, and only the first pass answers.
 
+use crate::flow::units::with_size;
 use crate::plan::Lane;
 use coscatter_os::cpu::prefetch;
 use std::ops::Range;
@@ -63,11 +64,7 @@ impl Sieve<'_> {
     pub fn answer(&mut self, next: &[usize]) {
         let (Some(output), (first, offsets)) = (self.output.as_deref_mut(), &self.pending) else { return };
         let (block, size) = (self.block, self.components * self.value_bytes);
-        match size {
-            4 => copy_cells(block, [offsets, next], &mut output[first * 4..], 4),
-            8 => copy_cells(block, [offsets, next], &mut output[first * 8..], 8),
-            _ => copy_cells(block, [offsets, next], &mut output[first * size..], size),
-        }
+        with_size!(size => copy_cells(block, [offsets, next], &mut output[first * size..], size))
     }
 }
 

@@ -7,7 +7,7 @@
 use super::early::{self, Neighbourhood};
 use super::input::{self, Observer};
 use super::order::Order;
-use super::output::Output;
+use super::output::{self, Output};
 use super::passes::{Staged, Supply};
 use super::pool::Pool;
 use super::sieve::Sieve;
@@ -16,7 +16,7 @@ use crate::combine::{Entry, Ranks};
 use crate::flow::conditions::Conditions;
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
-use crate::flow::message::Extent;
+use crate::flow::message::{Extent, Span};
 use crate::plan::Sampler;
 use coscatter_base::{Gathering, Input, Policy, Round, Stats, Values, Writes};
 use coscatter_os::Region;
@@ -37,6 +37,7 @@ pub(crate) struct Stager {
     has_read_all: bool,
     output: Output,
     pool: Pool,
+    /// Its values are the gather's units.
     value_bytes: usize,
 }
 
@@ -59,6 +60,7 @@ impl Stager {
         let (job_config, values) = (&context.settings.job_config, arrays.output().shape().1);
         let may_start_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
+        let values = values / context.unit_values;
         let pool_bytes = job_config.staging_bytes().min(region.bytes());
         region.limit(region.bytes());
         let sampler =
@@ -82,7 +84,7 @@ impl Stager {
             has_read_all: false,
             output: Output::default(),
             pool: Pool::new((region, pool_bytes), (page_entries, values), (kept.gather_claims.clone(), 1)),
-            value_bytes: context.spec.ty.bytes(),
+            value_bytes: context.unit_bytes(),
         }
     }
 
@@ -109,7 +111,7 @@ impl Stager {
         let writes = Writes { cells, values: Values::U64(&[]), first_index };
         let components = context.spec.components as usize;
         let own = context.routes.tiling.layout().block(context.me().index());
-        let values = output.shape().1;
+        let values = output.shape().1 / context.unit_values;
         let (block, output, to) = (block.bytes(), output.bytes(), (&mut self.pool, stats));
         let (worked, staged) = match &mut self.partitioner {
             Partitioner::Passes(passes) => {
@@ -137,14 +139,20 @@ impl Stager {
             self.output = Output::new(
                 &context.settings.job_config,
                 self.partitioner.swap_buffers(Vec::new()),
-                [entries, values],
+                [entries, values, self.value_bytes],
             );
         }
         staged.spans.iter().for_each(|span| self.pool.lend(span.extent));
         if let Some(Observer { sampler: mut taken, .. }) = self.observer.take() {
             let tiling = &context.routes.tiling;
             self.is_early = self.may_start_early && self.has_read_all && {
-                let routed = Vec::from_iter(staged.spans.iter().map(|&it| (it, tiling.place(it.position).0)));
+                let in_values = |it: Span| Span {
+                    extent: Extent { len: it.extent.len * context.unit_values as u32, ..it.extent },
+                    ..it
+                };
+                let routed = Vec::from_iter(
+                    staged.spans.iter().map(|&it| (in_values(it), tiling.place(it.position).0)),
+                );
                 !self.neighbourhood.needs_plan(
                     context,
                     (&routed, 0),
@@ -202,9 +210,15 @@ impl Stager {
         answer: (&Ranks, &[u8]),
         output: &mut [u8],
     ) {
-        let put = if self.value_bytes == 8 { Output::put::<8> } else { Output::put::<4> };
         self.pool.pattern_version(extent);
-        put(&mut self.output, &mut self.pool, (extent, next), answer, output);
+        match self.value_bytes {
+            4 => self.output.put::<4>(&mut self.pool, (extent, next), answer, output),
+            8 => self.output.put::<8>(&mut self.pool, (extent, next), answer, output),
+            size => {
+                output::write(self.pool.entries(extent), answer, output, size);
+                self.pool.release(extent);
+            }
+        }
     }
 
     /// Whether all that it has staged is in the output.

@@ -1,6 +1,7 @@
 //! What a pattern's entries carry: a scatter's values, or their places in a gather's output. These are `replay`'s inner loops.
 
 use crate::combine::{Element, Entry, Pick};
+use crate::flow::units::{self, with_size};
 use crate::plan::Exponents;
 use coscatter_os::cpu;
 use std::ops::Range;
@@ -59,19 +60,14 @@ impl<T: Element> Words for Deposit<'_, T> {
     fn answer(&mut self, _: Range<usize>, _: &[Pick], _: u64) {}
 }
 
-/// For values of so many bytes.
-pub(super) struct Places<'a, const BYTES: usize> {
-    block: &'a [[u8; BYTES]],
-    output: &'a mut [[u8; BYTES]],
+/// For units of `size` bytes.
+pub(super) struct Places<'a> {
+    pub block: &'a [u8],
+    pub output: &'a mut [u8],
+    pub size: usize,
 }
 
-impl<'a, const BYTES: usize> Places<'a, BYTES> {
-    pub fn new(block: &'a [u8], output: &'a mut [u8]) -> Self {
-        Places { block: block.as_chunks().0, output: output.as_chunks_mut().0 }
-    }
-}
-
-impl<const BYTES: usize> Words for Places<'_, BYTES> {
+impl Words for Places<'_> {
     const ANSWERS_OWN: bool = true;
 
     fn look_over(&mut self, _: Range<usize>, _: bool) -> usize {
@@ -88,7 +84,11 @@ impl<const BYTES: usize> Words for Places<'_, BYTES> {
     #[inline(always)]
     fn answer(&mut self, chunk: Range<usize>, picks: &[Pick], offset: u64) {
         // No tile crosses a multiple of 2^16, so the low bits of a pick's offset count from there.
-        let (block, output) = (&self.block[offset as usize & !0xffff..], &mut self.output[chunk]);
-        picks.iter().for_each(|pick| output[usize::from(pick.place)] = block[usize::from(pick.offset)]);
+        let size = self.size;
+        let (block, output) =
+            (&self.block[(offset as usize & !0xffff) * size..], &mut self.output[chunk.start * size..]);
+        with_size!(size => for pick in picks {
+            units::nth_mut(output, pick.place.into(), size).copy_from_slice(units::nth(block, pick.offset.into(), size))
+        })
     }
 }

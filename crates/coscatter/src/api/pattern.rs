@@ -244,6 +244,9 @@ impl Pattern {
         let _call = crate::OneCall::enter();
         let block = padded::inside((self.layout(), self.rank()), &options.ghosts, block);
         let block = &*block.map_err(|why| self.requests.fail(why, options.deadline))?;
+        // The node would make it otherwise, and seem dead meanwhile.
+        spare::make_room();
+        drop(crate::with_default_floats(|| self.prepared.for_gathers()));
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let untyped = untyped.map(|taken| (taken, self.doubled().prepared.clone()));
@@ -285,6 +288,7 @@ impl Pattern {
     /// The memory that it holds between rounds.
     ///
     /// The indices take a little over 4 bytes for each value, and up to 28 if they lie so far apart that few share a tile.
+    /// If cells have several components, its first gather adds as much for each cell.
     /// Its rounds add 2 bytes for each position that this rank sends to another host or receives from one. That part is
     /// at most 8 bytes for each of its values and for each of the largest block's, or 64 KiB if that is more.
     /// The sample and the plan take up to about 64 KiB, and 24 bytes for each range that the plan moves.

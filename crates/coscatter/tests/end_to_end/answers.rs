@@ -76,6 +76,41 @@ fn the_components_of_a_cell_are_combined_apart() {
 }
 
 #[test]
+fn rows_wider_than_a_tile_or_a_question_come_from_arrays_patterns_and_accumulations() {
+    for (components, budget_bytes) in [(4096, 9 << 20), (4099, 9 << 20), (65_536, 9 << 20), (4096, 256 << 20)]
+    {
+        let body = |world: &World| {
+            let (layout, k) = (Layout::blocks(7, 3).with_components(components), components as usize);
+            check::<u64, f64>(world, &layout, Sum);
+            check::<u32, i32>(world, &layout, Max);
+            // Most of these are the rank's own.
+            let own = layout.block(world.rank()).start;
+            let cells = [own, 6, own, own, own, own, own, own, own, own];
+            let values = Vec::from_iter((0..cells.len() * k).map(|at| (at % k) as f32));
+            let mut writes = world.accumulate::<f32>(&layout, Sum, Options::new()).unwrap();
+            writes.add(&cells, &values).unwrap();
+            let added = writes.finish().unwrap();
+            let pattern = world.pattern(&layout, &cells).unwrap();
+            let results = [
+                added,
+                pattern.scatter(Sum, &values).unwrap(),
+                world.scatter(&layout, Sum, &cells, &values).unwrap(),
+            ];
+            let writes_to = |cell: u64| {
+                9 * (0..3).filter(|&rank| layout.block(rank).start == cell).count()
+                    + 3 * usize::from(cell == 6)
+            };
+            let expected = Vec::from_iter(
+                cells.iter().flat_map(|&cell| (0..k).map(move |at| (at * writes_to(cell)) as f32)),
+            );
+            assert!(results.iter().all(|result| pattern.gather(result.local()).unwrap() == expected));
+            assert!(results[2].read(&cells).unwrap() == expected);
+        };
+        job_with(&[2, 1], |config| config.budget_bytes = budget_bytes, body);
+    }
+}
+
+#[test]
 fn blocks_may_be_uneven_or_empty() {
     job(&[2, 2, 1], |world| {
         check::<u32, f64>(world, &Layout::ranges([0..0, 0..1, 1..1, 1..5000, 0..0]).unwrap(), Sum);
@@ -227,6 +262,27 @@ fn a_long_read_in_any_order_from_uneven_blocks_gives_each_cell_also_after_one_th
             world.scatter(&layout, Sum, &[0], &[0]).unwrap();
         },
     );
+}
+
+#[test]
+fn a_read_of_a_grid_gives_each_position_its_cell_however_often_cells_repeat() {
+    let body = |world: &World| {
+        let layout = Layout::even_grid([300, 400], [3, 1], coscatter::Order::C).unwrap().with_components(2);
+        let indices = |cells: &[u64]| {
+            Vec::from_iter(cells.iter().flat_map(|cell| [(cell / 400) as i32, (cell % 400) as i32]))
+        };
+        let values =
+            |cells: &[u64]| Vec::from_iter(cells.iter().flat_map(|&cell| [cell as f32, -(cell as f32)]));
+        let written = Vec::from_iter(0..120_000);
+        let result = world.scatter(&layout, Max, &indices(&written), &values(&written)).unwrap();
+        for (count, distinct) in [(200_000, 1), (200_000, 500), (200_000, 120_000), (9000, 120_000), (20, 5)]
+        {
+            let cells = Vec::from_iter((0..count).map(|nth| noise(nth) % distinct * (120_000 / distinct)));
+            assert!(result.read(&indices(&cells)).unwrap() == values(&cells), "{count} of {distinct}");
+        }
+        world.allreduce(Max, &[0]).unwrap();
+    };
+    job_with(&[2, 1], |config| config.budget_bytes = 9 << 20, body);
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn a_call_that_makes_no_sense_fails_even_if_all_ranks_agree_on_it() {
             BadInput::LayoutRanks { blocks: blocks as u64, ranks: 4 }
         );
     }
-    for components in [0, 1025, u32::MAX] {
+    for components in [0, 65_537, u32::MAX] {
         assert_eq!(what(grid().with_components(components), Sum), BadInput::Components { components });
     }
 }

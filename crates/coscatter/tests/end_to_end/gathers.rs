@@ -45,7 +45,15 @@ fn every_type_is_gathered_bit_for_bit_with_any_indices_components_and_policy() {
     let jobs = [(&[1][..], Policy::Adaptive), (&[3], Policy::Adaptive), (&[2, 1, 2], Policy::Adaptive)];
     for (shape, policy) in jobs.into_iter().chain([(&[2, 2][..], Policy::Direct), (&[1, 2], Policy::Dealt)]) {
         let body = |world: &World| {
-            for (step, components, count) in [(0, 1, 30_000), (10, 3, 4000), (20, 1, 5), (30, 1024, 20)] {
+            for (step, components, count) in [
+                (0, 1, 30_000),
+                (10, 3, 4000),
+                (20, 1, 5),
+                (30, 1024, 20),
+                (40, 2, 9000),
+                (50, 257, 90),
+                (60, 4096, 20),
+            ] {
                 let array = 60_000 / u64::from(components);
                 let layout = Layout::blocks(array, world.size()).with_components(components);
                 let (rank, cells) = (world.rank() as u64, skewed_cells(world.rank() as u64, count, array));

@@ -97,6 +97,25 @@ fn an_output_larger_than_the_cache_is_right_in_one_pass_and_in_several() {
 }
 
 #[test]
+fn cells_of_several_components_take_no_more_passes_or_entries_than_cells_of_one() {
+    let job = Job {
+        ranks: 4,
+        reads: |_| 300_000,
+        cells: 400_000,
+        budget_bytes: 32 << 20,
+        link_is_fast: Some(false),
+        ..USUAL
+    };
+    let counts = |components, ty| {
+        let stats = Job { components, ty, ..job }.run();
+        [total(&stats, |it| it.passes), total(&stats, |it| it.entries_sent) / u64::from(components)]
+    };
+    for (components, ty) in [(2, Type::F32), (2, Type::F64), (3, Type::U32), (7, Type::I64)] {
+        assert_eq!(counts(components, ty), counts(1, ty), "{components} of {ty:?}");
+    }
+}
+
+#[test]
 fn all_passes_agree_on_which_own_cells_are_answered_at_once_if_about_a_quarter_are_own() {
     let reads: [fn(u32) -> u64; 4] = [|_| 30_000, |_| 50_001, |_| 120_000, |_| 400_000];
     for seed in 0..24 {
