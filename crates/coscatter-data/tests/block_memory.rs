@@ -49,7 +49,7 @@ fn a_block_s_memory_follows_what_was_touched_and_ends_two_percent_above_its_dens
     let few_among_zeros = growth_bytes(|| with_dense_slice(block(30_000_000, 0, 100, |_| usize::MAX)));
     assert!(few_among_zeros < 1 << 20, "{few_among_zeros} bytes");
 
-    for step in [32, 16, 14, 8, 4, 3] {
+    for step in [32, 16, 14, 8, 4] {
         let len = 1 << 25;
         let partly_full = growth_bytes(|| block(len, 7, len / TILE_VALUES, |_| step));
         assert!(
@@ -60,10 +60,10 @@ fn a_block_s_memory_follows_what_was_touched_and_ends_two_percent_above_its_dens
 
     // The values move a shelf at a time, so the block is never held twice.
     let (len, before) = (1 << 25, resident_bytes());
-    let third_full = block(len, 7, len / TILE_VALUES, |_| 3);
+    let quarter_full = block(len, 7, len / TILE_VALUES, |_| 4);
     std::fs::write("/proc/self/clear_refs", "5").unwrap();
     let peak_before = peak_bytes() - (resident_bytes() - before);
-    std::mem::forget(with_dense_slice(third_full));
+    std::mem::forget(with_dense_slice(quarter_full));
     assert!(peak_bytes() - peak_before < 8 * len * 9 / 8, "{} bytes", peak_bytes() - peak_before);
 
     // The longest lists, which are freed only by the last call.

@@ -5,7 +5,7 @@
 //! sorted list of 16-bit slots, a *thick* one in a bitmap. Either takes at most a bit for each value.
 //! Values that lie far apart, such as those of hashed keys, share a thin span of any width, which lists their whole places too.
 //!
-//! The touched values are *packed*, span after span. A block that is expected to be half full, or to be asked for its dense array,
+//! The touched values are *packed*, span after span. A block that is expected to be a third full, or to be asked for its dense array,
 //! moves them to their places in that array once they would fill a sixteenth of it. Any other keeps them packed until it is asked.
 //! journal/sparse-results.md has the options and their numbers.
 //!
@@ -52,6 +52,8 @@ const FAR_VALUES: usize = 256;
 const MOST_FAR_WORDS: usize = 2 * coscatter_os::HUGE_PAGE_BYTES / 8;
 /// Values stay packed up to one in so many of the block. It bounds what is copied in a round, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
+/// From one touched value in so many on, writing whole tiles to a dense array is quicker than packing.
+const CROWDED_RATIO: u64 = 3;
 
 /// Evaluates `$body` with `$T` as the element type that `$ty` names.
 macro_rules! with_element {
@@ -273,7 +275,7 @@ impl Block {
         if self.moving.is_some() && self.is_covered() {
             self.abandon_move();
         }
-        if 2 * self.held_values as u64 >= self.len {
+        if CROWDED_RATIO * self.held_values as u64 >= self.len {
             self.note_need_of_array();
         }
     }
@@ -475,13 +477,13 @@ impl Block {
         self.held_values as u64 <= self.len / PACKED_RATIO
     }
 
-    /// Only the insert that crosses the limit begins a move. With no earlier block to go by, the ranges so far must be half full.
+    /// Only the insert that crosses the limit begins a move. With no earlier block to go by, the ranges so far must be a third full.
     fn outgrows_packing(&self, more: usize) -> bool {
         let values = (self.held_values + more) as u64;
         let is_expected = match self.outlook {
             Outlook::Dense => true,
             Outlook::Packed => false,
-            Outlook::Unknown => 2 * values >= self.covered_values,
+            Outlook::Unknown => CROWDED_RATIO * values >= self.covered_values,
         };
         let crosses = self.is_nearly_empty() && values > self.len / PACKED_RATIO;
         self.dense.get().is_none() && (self.moving.is_some() || (crosses && is_expected))

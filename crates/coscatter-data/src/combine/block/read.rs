@@ -25,6 +25,7 @@ pub struct Lookup<'a, T> {
     /// The spans of a packed block, with their starts.
     starts: Vec<u64>,
     spans: Vec<Span>,
+    tile_shift: u32,
 }
 
 impl<T: Element> Lookup<'_, T> {
@@ -59,7 +60,7 @@ impl<T: Element> Lookup<'_, T> {
                     let places = &mut places[..GROUP.min(count - first)];
                     for (nth, found) in places.iter_mut().enumerate() {
                         let at = place(first + nth);
-                        *found = (at, self.starts.partition_point(|&start| start <= at).saturating_sub(1));
+                        *found = (at, self.span_at(at));
                         if let Span::Thick { first, address, .. } = self.spans[found.1] {
                             let (start, word) =
                                 (self.starts[found.1], at.wrapping_sub(self.starts[found.1]) as usize / 64);
@@ -87,6 +88,16 @@ impl<T: Element> Lookup<'_, T> {
         );
         drop(shelves);
         block.give_up_moved_pages();
+    }
+
+    /// The number of the last span that begins at or before `at`, or 0. Usually each tile has one, so that a search is rare.
+    #[inline(always)]
+    fn span_at(&self, at: u64) -> usize {
+        let guess = ((at >> self.tile_shift) as usize).min(self.starts.len() - 1);
+        match self.starts[guess] <= at && self.starts.get(guess + 1).is_none_or(|&next| at < next) {
+            true => guess,
+            false => self.starts.partition_point(|&start| start <= at).saturating_sub(1),
+        }
     }
 
     #[inline(always)]
@@ -118,7 +129,8 @@ impl Block {
             starts.extend(self.spans.keys());
             spans.extend(self.spans.values());
         }
-        Lookup { block: self, stretches, longest, starts, spans }
+        let tile_shift = (self.len / count.max(1) as u64).checked_next_power_of_two().map_or(0, u64::ilog2);
+        Lookup { block: self, stretches, longest, starts, spans, tile_shift }
     }
 
     /// Replaces each place with the bits of its value, unless one lies outside the block.

@@ -57,7 +57,7 @@ struct Spare {
     /// With an empty vector for bitmaps.
     array: Option<(Buffer<u64>, Vec<u64>)>,
     pages: Vec<Page>,
-    /// Whether a block of this size has become half full, or been asked for its dense array, while this was the latest.
+    /// Whether a block of this size has become a third full, or been asked for its dense array, while this was the latest.
     needed_array: bool,
 }
 
@@ -344,15 +344,15 @@ mod tests {
     }
 
     #[test]
-    fn a_block_is_dense_only_while_the_last_ones_were_half_full_or_asked_for_their_slice() {
-        assert_eq!(are_dense([(3, false); 3]), [false; 3]);
-        assert_eq!(are_dense([(3, true); 3]), [false, true, true]);
-        assert_eq!(are_dense([(3, false), (1, false), (1, false)]), [false, false, true]);
-        assert!(are_dense([(1, false), (3, false)].into_iter().cycle().take(20))[2..].iter().all(|&it| it));
-        let rarely_asked = are_dense((0..30).map(|nth| (3, nth % 10 == 9)));
+    fn a_block_is_dense_only_while_the_last_ones_were_a_third_full_or_asked_for_their_slice() {
+        assert_eq!(are_dense([(4, false); 3]), [false; 3]);
+        assert_eq!(are_dense([(4, true); 3]), [false, true, true]);
+        assert_eq!(are_dense([(4, false), (1, false), (1, false)]), [false, false, true]);
+        assert!(are_dense([(1, false), (4, false)].into_iter().cycle().take(20))[2..].iter().all(|&it| it));
+        let rarely_asked = are_dense((0..30).map(|nth| (4, nth % 10 == 9)));
         assert!(!rarely_asked.contains(&true));
         assert!(
-            !are_dense([(1, false); 9].into_iter().chain([(3, false); REMEMBERED_ROUNDS])).pop().unwrap()
+            !are_dense([(1, false); 9].into_iter().chain([(4, false); REMEMBERED_ROUNDS])).pop().unwrap()
         );
     }
 
