@@ -78,7 +78,9 @@ AXES: dict[str, dict[float, Load]] = {
         1 / n: replace(USUAL, writes=(1 << 24) // n, cells=6 << 24, distinct=(6 << 24) // n, has_out=True)
         for n in reversed(doublings(0, 10))
     },
-    "repeats": {n: replace(USUAL, writes=1 << 22, cells=6 << 22, distinct=(6 << 22) // n) for n in doublings(0, 12)},
+    "repeats": {
+        n: replace(USUAL, writes=1 << 22, cells=6 << 22, distinct=(6 << 22) // n) for n in doublings(0, 12)
+    },
     "binades": {n: replace(USUAL, distinct=1 << 18, binades=min(n, 1990)) for n in doublings(1, 11)},
     "components": {
         n: replace(USUAL, writes=(1 << 22) // n, cells=(6 << 21) // n, distinct=(6 << 21) // n, components=n)
@@ -86,7 +88,8 @@ AXES: dict[str, dict[float, Load]] = {
     },
     # One machine has no room for three decades of these.
     "ranks": {
-        2 * n: replace(USUAL, hosts=n, writes=1 << 18, cells=n << 19, distinct=n << 19) for n in doublings(1, 5)
+        2 * n: replace(USUAL, hosts=n, writes=1 << 18, cells=n << 19, distinct=n << 19)
+        for n in doublings(1, 5)
     },
 }
 
@@ -102,7 +105,9 @@ class Point:
 
 def applies(call: str, axis: str, load: Load) -> bool:
     """A gather needs its blocks dense, and values that are only copied have no range."""
-    return not ((call == "gather" and load.cells > 6 << 24) or (call in ("gather", "read") and axis == "binades"))
+    return not (
+        (call == "gather" and load.cells > 6 << 24) or (call in ("gather", "read") and axis == "binades")
+    )
 
 
 def run(call: str, loads: list[Load], mbit: int) -> list[list[float]]:
@@ -138,7 +143,8 @@ def sweep(call: str, axis: str, mbit: int) -> list[Point]:
         points.append(Point(x, costs, load.floors(call)))
     for last, point in pairwise(points):
         point.is_cliff = tuple(
-            jumps((last.costs[nth], point.costs[nth]), (last.floors[nth], point.floors[nth])) for nth in (0, 1)
+            jumps((last.costs[nth], point.costs[nth]), (last.floors[nth], point.floors[nth]))
+            for nth in (0, 1)
         )
     for point in points:
         marks = " ".join(word for word, is_so in zip(["TIME", "BYTES"], point.is_cliff, strict=True) if is_so)
@@ -154,12 +160,16 @@ def panel(lines: dict[str, list[Point]], nth: int, title: str) -> str:
     low, high = math.floor(min(ys)), math.floor(max(ys)) + 1
 
     def place(x: float, cost: float) -> tuple[int, int]:
-        return round(50 + 370 * xs.index(x) / (len(xs) - 1)), round(160 - 135 * (math.log10(cost) - low) / (high - low))
+        return round(50 + 370 * xs.index(x) / (len(xs) - 1)), round(
+            160 - 135 * (math.log10(cost) - low) / (high - low)
+        )
 
     parts = [f'<text x="50" y="14" font-weight="bold">{title}</text>']
     for power in range(low, high + 1):
         y = place(xs[0], 10.0**power)[1]
-        parts.append(f'<path d="M50 {y}h370" stroke="#ddd"/><text x="44" y="{y + 4}" text-anchor="end">{10.0**power:g}</text>')
+        parts.append(
+            f'<path d="M50 {y}h370" stroke="#ddd"/><text x="44" y="{y + 4}" text-anchor="end">{10.0**power:g}</text>'
+        )
     for x in xs[:: math.ceil(len(xs) / 6)]:
         parts.append(f'<text x="{place(x, 1)[0]}" y="176" text-anchor="middle">{x:.3g}</text>')
     for call, line in lines.items():
@@ -168,12 +178,17 @@ def panel(lines: dict[str, list[Point]], nth: int, title: str) -> str:
         parts.append(f'<polyline points="{corners}" fill="none" stroke="{CALLS[call]}" stroke-width="2"/>')
         for (x, y), point in zip(places, line, strict=True):
             if point.is_cliff[nth]:
-                parts.append(f'<circle cx="{x}" cy="{y}" r="5" fill="none" stroke="#d55e00" stroke-width="2"/>')
+                parts.append(
+                    f'<circle cx="{x}" cy="{y}" r="5" fill="none" stroke="#d55e00" stroke-width="2"/>'
+                )
     return "".join(parts)
 
 
 def plot(found: dict[str, dict[str, list[Point]]]) -> str:
-    parts = [f'<text x="{50 + 90 * nth}" y="18" fill="{colour}">{call}</text>' for nth, (call, colour) in enumerate(CALLS.items())]
+    parts = [
+        f'<text x="{50 + 90 * nth}" y="18" fill="{colour}">{call}</text>'
+        for nth, (call, colour) in enumerate(CALLS.items())
+    ]
     for row, (axis, lines) in enumerate(item for item in found.items() if any(item[1].values())):
         for nth, cost in enumerate(["nanoseconds", "bytes"]):
             drawing = panel(lines, nth, f"{cost} for a value, by {axis}")
@@ -184,7 +199,9 @@ def plot(found: dict[str, dict[str, list[Point]]]) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--axes", nargs="+", choices=AXES, default=list(AXES), help="what is varied")
     parser.add_argument("--calls", nargs="+", choices=CALLS, default=list(CALLS))
     parser.add_argument("--mbit", type=int, default=0, help="of each link; by default they are not throttled")
@@ -194,7 +211,9 @@ def main() -> None:
     found = {axis: {call: sweep(call, axis, args.mbit) for call in args.calls} for axis in args.axes}
     args.plot.parent.mkdir(parents=True, exist_ok=True)
     args.plot.write_text(plot(found))
-    sys.exit(any(any(point.is_cliff) for lines in found.values() for line in lines.values() for point in line))
+    sys.exit(
+        any(any(point.is_cliff) for lines in found.values() for line in lines.values() for point in line)
+    )
 
 
 if __name__ == "__main__":

@@ -65,7 +65,9 @@ def scatter(world: coscatter.World, call: str, load: dict[str, int], cells: Arra
         "scatter": lambda: world.scatter(layout, "sum", cells, values, out=out),
         "pattern": lambda: pattern and pattern.scatter("sum", values, out=out),
         "accumulate": lambda: accumulate(world, layout, cells, values),
-        "callback": lambda: world.scatter_from(layout, "sum", len(cells), lambda a, b: (cells[a:b], values[a:b])),
+        "callback": lambda: world.scatter_from(
+            layout, "sum", len(cells), lambda a, b: (cells[a:b], values[a:b])
+        ),
     }
     seconds, sent, result = timed(world, calls[call])
     written, held = world.allreduce("sum", [total(cells, values), total(*result.touched())])
@@ -77,7 +79,11 @@ def fetch(world: coscatter.World, call: str, load: dict[str, int], cells: Array)
     layout = coscatter.Layout.blocks(load["cells"], world.size, load["components"])
 
     def values_of(some: Array) -> Array:
-        return np.outer(weights(some), np.arange(1, layout.components + 1)) if layout.components > 1 else weights(some)
+        return (
+            np.outer(weights(some), np.arange(1, layout.components + 1))
+            if layout.components > 1
+            else weights(some)
+        )
 
     if call == "gather":
         own = layout.block(world.rank)
