@@ -9,3 +9,5 @@
 **Cost.** One system call at the join.
 
 **Tests.** `a_neighbour_cannot_make_its_view_of_a_pool_writable` in `net/tests/pools.rs`, which fails without the fix.
+
+**Later.** The seal [kept the pool from freeing its pages](bug-pool-keeps-its-pages.md), and a read-only descriptor has replaced it.

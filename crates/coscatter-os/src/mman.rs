@@ -1,6 +1,6 @@
 //! `mmap`, `munmap` and `madvise` by way of the C library. Use these, and not rustix's, which call the kernel directly.
 //!
-//! MPI keeps a buffer registered with the network member info until its hooks in the C library see those pages go. A block that
+//! MPI keeps a buffer registered with the network card until its hooks in the C library see those pages go. A block that
 //! was unmapped unseen would be sent in place of whatever is mapped at its address next.
 
 use rustix::fd::{AsFd, AsRawFd, RawFd};
@@ -48,13 +48,12 @@ unsafe fn map(
     if start == libc::MAP_FAILED { Err(Error::last_os_error()) } else { Ok(start) }
 }
 
-/// Gives 0, or -1 for an error.
-///
 /// # Safety
 /// The pages must be the caller's, and the advice must leave what is in use as it is.
-pub unsafe fn madvise(start: *mut c_void, bytes: usize, advice: Advice) -> c_int {
+pub unsafe fn madvise(start: *mut c_void, bytes: usize, advice: Advice) -> Result<()> {
     // SAFETY: the caller's.
-    unsafe { libc::madvise(start, bytes, advice as c_int) }
+    let status = unsafe { libc::madvise(start, bytes, advice as c_int) };
+    if status == 0 { Ok(()) } else { Err(Error::last_os_error()) }
 }
 
 pub use libc::munmap;

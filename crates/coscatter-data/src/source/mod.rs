@@ -146,11 +146,9 @@ impl Source {
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
         pattern: Option<(Arc<Order>, bool)>,
-        (region, Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, forecast, .. }): (
-            Arc<Region>,
-            &mut Kept,
-        ),
+        (region, kept): (Arc<Region>, &mut Kept),
     ) -> Source {
+        let Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, forecast, .. } = kept;
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
         let round = if input.is_read_once() { forecast::ROUND } else { round };
         let expected = input.expected_values();
@@ -173,8 +171,12 @@ impl Source {
         let is_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let tables = reader.as_ref().map_or(picked.most_tables(), |reader| reader.most_tables());
-        let ceded_bytes =
-            Pool::cede((&region, pool_bytes), room.bytes_from_pool(tables), values - picked.values());
+        let wanted = room.bytes_from_pool(tables);
+        let Ok(ceded_bytes) = Pool::cede((&region, pool_bytes), wanted, values - picked.values()) else {
+            // The kernel keeps the pages, so the tables must do without that room. It is not asked again.
+            drop((reader, picked));
+            return Source::new(context, (round, input, may_start_early), pattern, (region, kept));
+        };
         let (is_sampled, pool_entries) =
             (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(pool_bytes - ceded_bytes));
         let supply = match (input.is_read_once(), is_chunked) {

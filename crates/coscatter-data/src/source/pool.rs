@@ -7,6 +7,7 @@ use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::flow::message::{Extent, Span};
 use coscatter_os::{Region, cpu};
+use std::io;
 use std::sync::Arc;
 
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
@@ -70,12 +71,12 @@ impl Pool {
     /// Gives up the memory at the end of a pool, so that tables may take the `wanted` bytes. Says how much is given up.
     ///
     /// What earlier rounds wanted stays so, unless this one needs it for its `entries`. So rounds that take turns free and map nothing.
-    pub fn cede((region, pool_bytes): (&Region, usize), wanted: usize, entries: usize) -> usize {
+    pub fn cede((region, pool_bytes): (&Region, usize), wanted: usize, entries: usize) -> io::Result<usize> {
         let usable = region.usable_bytes().min(pool_bytes);
         let ceded =
             if entries <= Pool::capacity(usable) / 2 { wanted.max(pool_bytes - usable) } else { wanted };
-        region.limit(if ceded == 0 { region.bytes() } else { pool_bytes - ceded });
-        ceded
+        region.limit(if ceded == 0 { region.bytes() } else { pool_bytes - ceded })?;
+        Ok(ceded)
     }
 
     /// Takes over the first `pool_bytes` of the region, as far as they are usable. No earlier round can commit any more, so nobody needs what it held.

@@ -62,7 +62,7 @@ impl Stager {
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let values = values / context.unit_values;
         let pool_bytes = job_config.staging_bytes().min(region.bytes());
-        region.limit(region.bytes());
+        region.lift_limit();
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
         let pattern = pattern.map(|(order, is_sampled)| (order, is_sampled && is_planned_for(context)));

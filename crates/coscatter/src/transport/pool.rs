@@ -6,9 +6,9 @@ use crate::error::Error;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_base::{Incarnation, JobConfig};
 use coscatter_os::{Access, Region, growing_a_file};
-use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
+use rustix::fs::{self, FallocateFlags, MemfdFlags, Mode, OFlags, SealFlags};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 /// A nameless file of `bytes`. It is sealed: shrinking it would kill whoever touched its end.
@@ -42,9 +42,15 @@ pub(super) fn map_own(file: Option<&OwnedFd>, job_config: &JobConfig) -> Result<
         }
         Some(file) => Region::shared(file.as_fd(), bytes, Access::Write),
     };
-    // From Linux 5.1 on, no later mapping can then be made writable.
-    file.into_iter().for_each(|file| _ = fs::fcntl_add_seals(file, SealFlags::FUTURE_WRITE));
     region.map(Arc::new).ok_or_else(|| no_room(1, job_config))
+}
+
+/// The pool's `file` for the neighbours, whose mappings of it can then not be made writable. Without `/proc` it stays as it is.
+///
+/// A seal against writes would do that too, but then its owner could free no page.
+pub(super) fn read_only(file: CloseOnFork) -> CloseOnFork {
+    let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+    CloseOnFork::open(|| fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())).unwrap_or(file)
 }
 
 fn is_accounting_strict() -> bool {

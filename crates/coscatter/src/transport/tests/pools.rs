@@ -48,6 +48,17 @@ fn a_neighbour_cannot_make_its_view_of_a_pool_writable() {
 }
 
 #[test]
+fn a_pool_gives_back_pages_that_a_neighbour_has_read() {
+    let peers = linked(["a", "a"]);
+    let (pool, file) = (peers[0].net.pool(), peers[0].net.context.pool_file.as_ref().unwrap());
+    let blocks = || rustix::fs::fstat(file).unwrap().st_blocks;
+    write(&peers[0], 7);
+    assert!(read(&peers[1].pools[0].0) == 7 && blocks() > 0);
+    pool.limit(pool.bytes() / 2).unwrap();
+    assert_eq!(blocks(), 0);
+}
+
+#[test]
 fn a_new_link_reuses_the_mapping_and_a_new_process_brings_another() {
     let mut peers = linked(["a", "a"]);
     peers[0].net.disconnect(Rank(1));
