@@ -1,9 +1,11 @@
 """The memory bound by the kernel's count, which includes the pages of the shared library's code."""
 
+import os
 import re
+import sys
 
 import pytest
-from tools import PROGRAMS, build, launch, run
+from tools import PROGRAMS, build, launch, leave_out, run
 
 
 @pytest.mark.parametrize("budget", ["8300KiB", "10MiB", "14MiB", "24MiB"])
@@ -24,3 +26,14 @@ def test_each_call_of_a_new_thread_succeeds_or_names_the_cause_with_any_address_
 def test_many_small_results_that_are_freed_leave_a_rank_within_its_bound(sizes):
     output = run("env", "COSCATTER_BUDGET=16MiB", build("cc", PROGRAMS / "freed.c"), *sizes)
     assert int(re.findall(r"over by (-?\d+)", output)[0]) <= 0
+
+
+@pytest.mark.parametrize("pool", ["plain", "locked"])
+def test_a_round_of_local_writes_frees_a_part_of_the_pool_or_does_without_that_room(pool):
+    if pool == "locked" and os.geteuid() != 0:
+        leave_out("needs root")
+    assert launch(2, sys.executable, PROGRAMS / "ceded.py", pool).count("passed") == 2
+
+
+def test_no_array_is_resized_while_a_call_uses_it(tmp_path):
+    assert launch(2, sys.executable, PROGRAMS / "resized.py", tmp_path).count("passed") == 2

@@ -1,4 +1,7 @@
 //! Writes that the caller adds as it goes.
+//!
+//! Invariant: the round commits only if every `add` that began before its end has returned well. Its caller may never
+//! look at the exception of one that has not, as in a pool of threads.
 
 use crate::errors::{add_cause, converted, describe, raise, reason, usage};
 use crate::layout::Layout;
@@ -6,19 +9,27 @@ use crate::on_demand::{Writes, item_named};
 use crate::output::Output;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
+use crate::turns::{Turn, Turns};
 use crate::{convert, waiting};
 use coscatter::{Item, Op, World, with_element};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use pyo3::types::{PyDict, PyTuple};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-/// A scatter whose writes are being added, from `World.accumulate`, by one thread at a time.
+/// A scatter whose writes are being added, from `World.accumulate`. Threads that add at once take turns.
 ///
 /// As a context manager it is finished at the end of the block. If an exception ends the block, the round fails on all ranks.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Accumulation {
     /// `None` once it has been finished.
-    open: Mutex<Option<Box<dyn Open>>>,
+    open: Turns<Option<Box<dyn Open>>>,
+    /// The adds that have begun and not ended.
+    adds: AtomicUsize,
+    /// Why the round must fail. The next turn tells the library, since a call that was refused may have had none.
+    refusal: OnceLock<&'static str>,
+    process: u32,
     result: OnceLock<Py<Scattered>>,
 }
 
@@ -80,38 +91,81 @@ impl Accumulation {
         item.check(op).map_err(usage)?;
         let open =
             with_element!(item.ty(), open((world, &layout.cast::<Layout>()?.get().0, op, item), keywords))?;
-        Ok(open
-            .map(|open| Accumulation { open: Mutex::new(Some(open)), result: OnceLock::new() })
-            .map_err(raise))
+        Ok(open.map_err(raise).map(|open| Accumulation {
+            open: Turns::new(Some(open)),
+            adds: AtomicUsize::new(0),
+            refusal: OnceLock::new(),
+            process: std::process::id(),
+            result: OnceLock::new(),
+        }))
     }
 
-    /// It never waits, since its holder may be waiting for the GIL.
-    fn open(&self) -> PyResult<MutexGuard<'_, Option<Box<dyn Open>>>> {
-        self.open.try_lock().map_err(|_| usage("this accumulation is in use by another call"))
+    fn turn(&self, py: Python<'_>) -> PyResult<Turn<'_, Option<Box<dyn Open>>>> {
+        // A forked child lacks the thread that would end the present turn.
+        if std::process::id() != self.process {
+            return Err(usage(
+                "this accumulation belongs to the process that opened it, and not to a forked child",
+            ));
+        }
+        self.open.take(py)
     }
-}
 
-#[pymethods]
-impl Accumulation {
-    /// Adds some writes, from arguments like those of `World.scatter`, which are not needed afterwards. Bad ones fail the round.
-    ///
-    /// Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
-    /// If the round has ended already, it raises what `finish` would.
-    fn add(&self, cells: Argument, values: Argument) -> PyResult<()> {
-        let (py, mut open) = (cells.py(), self.open()?);
-        let open = open.as_mut().ok_or_else(|| usage("this accumulation is finished"))?;
+    fn add_in_turn(&self, cells: Argument, values: Argument) -> PyResult<()> {
+        let (py, mut turn) = (cells.py(), self.turn(cells.py())?);
+        let open = turn.value.as_mut().ok_or_else(|| usage("this accumulation is finished"))?;
+        if let Some(why) = self.refusal.get() {
+            return waiting::blocking(py, || Err(open.refuse(why)));
+        }
         converted(py, || open.add(cells, values))?.unwrap_or_else(|complaint| {
             let why = reason(py, &complaint)?;
             waiting::blocking(py, || Err(open.refuse(&why)))
                 .inspect_err(|error| add_cause(py, error, complaint))
         })
     }
+}
+
+/// Sorts the arguments of an `add`, or raises Python's usual TypeError.
+#[pyfunction(name = "add")]
+fn arguments_of_add(cells: Py<PyAny>, values: Py<PyAny>) -> (Py<PyAny>, Py<PyAny>) {
+    (cells, values)
+}
+
+#[pymethods]
+impl Accumulation {
+    /// Adds some writes, from arguments like those of `World.scatter`, which are not needed afterwards. If it raises
+    /// anything, the round fails.
+    ///
+    /// Once the budget is full it waits for the round, and so for the other ranks to add or to finish.
+    /// If the round has ended already, it raises what `finish` would.
+    #[pyo3(signature = (*given, **named), text_signature = "($self, cells, values)")]
+    fn add(&self, given: &Bound<'_, PyTuple>, named: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+        let add = || {
+            let (cells, values): (Bound<PyAny>, Bound<PyAny>) = match (given.len(), named) {
+                (2, None) => given.extract()?,
+                _ => wrap_pyfunction!(arguments_of_add, given.py())?.call(given, named)?.extract()?,
+            };
+            self.add_in_turn(&cells, &values)
+        };
+        self.adds.fetch_add(1, SeqCst);
+        let added = add().inspect_err(|_| _ = self.refusal.set("one of its adds raised an exception"));
+        self.adds.fetch_sub(1, SeqCst);
+        added
+    }
 
     /// Commits all that has been added, and gives the result. It raises what `World.scatter` would.
+    ///
+    /// If another thread is still in an `add`, the round fails.
     fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
-        let open = self.open()?.take();
-        if let Some(open) = open {
-            drop(self.result.set(Py::new(py, waiting::blocking(py, || open.finish())?)?));
+        if self.adds.load(SeqCst) > 0 {
+            _ = self.refusal.set("it finished its accumulation during an add");
+        }
+        let open = self.turn(py)?.value.take();
+        if let Some(mut open) = open {
+            let finished = waiting::blocking(py, || match self.refusal.get() {
+                Some(why) => Err(open.refuse(why)),
+                None => open.finish(),
+            });
+            drop(self.result.set(Py::new(py, finished?)?));
         }
         self.result(py)
     }
@@ -131,11 +185,14 @@ impl Accumulation {
         if kind.is_none() {
             return self.finish(kind.py()).map(drop);
         }
-        // After Ctrl-C it is only dropped, which fails the round without a wait.
-        let Some(mut open) = self.open()?.take().filter(|_| error.is_instance_of::<PyException>()) else {
+        if std::process::id() != self.process {
             return Ok(());
-        };
+        }
+        _ = self.refusal.set("an exception ended its accumulation");
         let py = kind.py();
+        let open = self.turn(py)?.value.take();
+        // After Ctrl-C it is only dropped, which fails the round without a wait.
+        let Some(mut open) = open.filter(|_| error.is_instance_of::<PyException>()) else { return Ok(()) };
         let why = describe(py, || error.repr())?;
         waiting::blocking(py, || open.refuse_foreseen(&why))
     }

@@ -1,6 +1,7 @@
 //! NumPy arrays on their way in: lent as they are if possible, and never misread.
 
 use crate::errors::{shown, usage};
+use crate::pinned::Pinned;
 use crate::read_only::ReadOnly;
 use coscatter::{Guarded, Item, Type, with_element};
 use numpy::npyffi::_PyArray_GET_ITEM_DATA;
@@ -126,12 +127,12 @@ impl<'py> Array<'py> {
     }
 
     pub fn lend<T: numpy::Element>(&self) -> PyResult<Lent<T>> {
-        let typed = self.array.cast::<PyArrayDyn<T>>()?;
+        let (_pinned, typed) = (Pinned::new(&self.array)?, self.array.cast::<PyArrayDyn<T>>()?);
         // NumPy calls any empty array aligned, whatever its address.
         let start = NonNull::new(typed.data()).filter(|_| !typed.is_empty()).unwrap_or(NonNull::dangling());
         let items = NonNull::slice_from_raw_parts(start, typed.len());
         let _read_only = Some(ReadOnly::new(&self.array, &self.given));
-        Ok(Lent { _owner: self.array.clone().into_any().unbind(), _read_only, items })
+        Ok(Lent { _pinned, _read_only, items })
     }
 }
 
@@ -208,7 +209,7 @@ pub(crate) fn item_view<'py>(
 
 /// An array's items, which the library's thread can read without the GIL. The array is read-only meanwhile.
 pub(crate) struct Lent<T> {
-    _owner: Py<PyAny>,
+    _pinned: Pinned,
     _read_only: Option<ReadOnly>,
     items: NonNull<[T]>,
 }
@@ -226,8 +227,8 @@ unsafe impl<T: Sync> Sync for Lent<T> {}
 
 impl<T> AsRef<[T]> for Lent<T> {
     fn as_ref(&self) -> &[T] {
-        // SAFETY: the owner keeps the items alive, NumPy won't resize an array to which we hold a reference,
-        // and `Array` checked their order, type and alignment. The docstrings forbid writing by other views.
+        // SAFETY: the items are pinned, and `Array` checked their order, type and alignment. The docstrings forbid
+        // writing by other views.
         unsafe { self.items.as_ref() }
     }
 }

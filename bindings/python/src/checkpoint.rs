@@ -2,6 +2,7 @@
 
 use crate::arrays::unmasked;
 use crate::errors::{is_outcome, unless_unfit, usage};
+use crate::pinned::Pinned;
 use crate::read_only::ReadOnly;
 use crate::results::Commit;
 use crate::round::{Argument, Keywords};
@@ -98,7 +99,7 @@ pub(crate) fn take(
         return Ok(waiting::blocking(py, || world.checkpoint_untyped(tag, rounds, deadline).map(drop)));
     };
     let (_read_only, bytes) = (ReadOnly::new(bytes.as_untyped(), items), bytes.try_readonly()?);
-    let bytes = bytes.as_slice()?;
+    let (_pinned, bytes) = (Pinned::new(bytes.as_untyped())?, bytes.as_slice()?);
     Ok(waiting::blocking(py, || world.checkpoint_bytes(tag, &rounds, bytes, item_bytes, deadline).map(drop)))
 }
 
@@ -115,7 +116,7 @@ pub(crate) fn restore<'py>(
         .extract()?;
     let items = items.getattr("start")?.extract()?..items.getattr("stop")?.extract()?;
     let mut room = bytes.try_readwrite().map_err(|_| usage("out is in use by another call"))?;
-    let room = room.as_slice_mut()?;
+    let (_pinned, room) = (Pinned::new(room.as_untyped())?, room.as_slice_mut()?);
     waiting::blocking(py, || world.restore_into(saved, items, room))?;
     py.import("coscatter._items")?.call_method1("restored", (out, &bytes))
 }

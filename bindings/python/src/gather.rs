@@ -4,6 +4,7 @@ use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, with_index};
 use crate::cells;
 use crate::errors::{shown, usage};
 use crate::layout::Layout;
+use crate::pinned::Pinned;
 use crate::round::{Argument, Keywords, Value};
 use crate::{grid, waiting};
 use coscatter::{Element, Index, Item, Stats, TakenType, Type, World, with_element};
@@ -133,6 +134,6 @@ pub(crate) fn fill<T: Element + numpy::Element>(
 ) -> Gathered<()> {
     let unfit = || usage("out must be writeable and aligned");
     let mut out = flat_out.cast::<PyArrayDyn<T>>()?.try_readwrite().map_err(|_| unfit())?;
-    let out = out.as_slice_mut().map_err(|_| unfit())?;
+    let (_pinned, out) = (Pinned::new(out.as_untyped())?, out.as_slice_mut().map_err(|_| unfit())?);
     Ok(waiting::interruptibly(flat_out.py(), |go_on| gather(out, go_on).map(drop)))
 }

@@ -5,6 +5,7 @@ use crate::errors::{
     add_cause, converted, describe, is_complaint, quoted, raise, reason, unless_unfit, usage,
 };
 use crate::locking::lock;
+use crate::pinned::Pinned;
 use crate::round::{Argument, Keywords};
 use crate::{convert, grid, waiting};
 use coscatter::{FieldMut, Index, Layout, Op, World};
@@ -177,8 +178,8 @@ impl Halo {
     }
 }
 
-/// A call's arrays, and the references that keep them alive.
-struct Fields<'py>(Vec<FieldMut<'py>>, Vec<Bound<'py, PyAny>>);
+/// A call's arrays, and what keeps them in place.
+struct Fields<'py>(Vec<FieldMut<'py>>, Vec<Pinned>);
 
 impl<'py> Fields<'py> {
     /// A copy would take the values and then be dropped, so nothing is converted.
@@ -197,16 +198,16 @@ impl<'py> Fields<'py> {
                 || usage(format!("field {nth} (from 0) is no writeable, unmasked array of 32 or 64 bits"));
             let array = field.cast::<PyUntypedArray>().map_err(|_| unfit())?;
             let is_masked = !field.is_exact_instance_of::<PyUntypedArray>() && field.hasattr("mask")?;
+            fields.1.push(Pinned::new(array)?);
             // SAFETY: it is a live array, and we hold the GIL.
             let object = unsafe { &*_PyArray_GET_ITEM_DATA(array.as_array_ptr()) };
             let item =
                 item_of(&array.dtype()).filter(|_| object.flags & NPY_ARRAY_WRITEABLE != 0 && !is_masked);
             let item = item.ok_or_else(unfit)?;
             let axes = array.shape().iter().copied().zip(array.strides().iter().copied()).collect();
-            // SAFETY: NumPy neither frees nor resizes an array to which we hold a reference.
+            // SAFETY: the array is pinned.
             let array = unsafe { item.field(object.data.cast(), axes) };
             fields.0.push(array.whole(!given.get_item(nth)?.is_instance_of::<PyList>()));
-            fields.1.push(field);
         }
         Ok(fields)
     }

@@ -20,12 +20,14 @@ mod on_demand;
 mod output;
 mod pattern;
 mod pending;
+mod pinned;
 mod read_only;
 mod results;
 mod round;
 mod single_value;
 #[cfg(not(target_arch = "arm"))]
 mod thread_exit;
+mod turns;
 mod waiting;
 mod world;
 

@@ -3,6 +3,7 @@
 use crate::arrays::{dtype_of, flat_view, item_of, span};
 use crate::errors::{shown, usage};
 use crate::grid;
+use crate::pinned::Pinned;
 use coscatter::{Element, Guarded, Item, Layout, Role, Scattered, check_output};
 use numpy::ndarray::{IxDyn, RawArrayViewMut};
 use numpy::prelude::*;
@@ -84,8 +85,7 @@ pub(crate) struct Output<T> {
     /// The numbers that take the block. If there are `parts`, they are a copy, and go on into those.
     dense: Option<NonNull<[T]>>,
     parts: Vec<RawArrayViewMut<T, IxDyn>>,
-    /// Views that keep all of those alive.
-    held: Vec<(Guarded, Py<PyAny>)>,
+    held: Vec<(Guarded, Pinned)>,
 }
 
 // SAFETY: it stands for exclusive slices.
@@ -105,7 +105,7 @@ impl<T: Element + numpy::Element> Output<T> {
         let mut array = numbers::<T>((&dense, "out"), flat, item)?;
         check_output(flat, rank, array.len()).map_err(usage)?;
         let mut output = Output { dense: Some(array.as_slice_mut()?.into()), ..Output::NONE };
-        output.hold(array.as_untyped());
+        output.hold(array.as_untyped())?;
         for part in parts {
             // A last axis of one item becomes that of the item's numbers.
             let items = out.py().import("numpy")?.call_method1("expand_dims", (part, -1))?;
@@ -114,19 +114,21 @@ impl<T: Element + numpy::Element> Output<T> {
                 return Err(usage("out must be aligned"));
             }
             output.parts.push(part.as_raw_array_mut());
-            output.hold(part.as_untyped());
+            output.hold(part.as_untyped())?;
         }
         Ok(output)
     }
 
-    fn hold(&mut self, view: &Bound<'_, PyUntypedArray>) {
-        self.held.push((Guarded::new(Role::Output, span(view)), view.as_any().clone().unbind()));
+    fn hold(&mut self, view: &Bound<'_, PyUntypedArray>) -> PyResult<()> {
+        let pinned = Pinned::new(view)?;
+        self.held.push((Guarded::new(Role::Output, span(view)), pinned));
+        Ok(())
     }
 
     /// Takes the values of a committed round, and passes that on. It needs no GIL.
     pub fn take(&mut self, result: Scattered<T>) -> coscatter::Result<Scattered<T>> {
         if let Some(dense) = &mut self.dense {
-            // SAFETY: a view keeps the memory, and the round has let go of its input, which may be the same array.
+            // SAFETY: the memory is pinned, and the round has let go of its input, which may be the same array.
             let dense = unsafe { dense.as_mut() };
             result.copy_into(dense)?;
             let mut numbers = dense.iter();

@@ -1,5 +1,9 @@
 """Accumulations from Python, on three ranks, against one scatter of the same writes."""
 
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -72,6 +76,58 @@ def a_mistake_on_one_rank_fails_everywhere(world, layout, count):
         world.accumulate(layout, "sum").finish()
 
 
+def threads_that_add_at_once_take_turns(world, layout):
+    cells = np.arange(100_000) % 3
+    with world.accumulate(layout, "sum") as writes, ThreadPoolExecutor(4) as threads:
+        for _ in range(60):
+            threads.submit(writes.add, cells=cells, values=np.ones(len(cells)))
+    assert writes.result.local == 3 * 60 * np.count_nonzero(cells == world.rank)
+
+
+class Values:
+    """Does something while it is converted."""
+
+    def __init__(self, action):
+        self.action = action
+
+    def __array__(self, *_, **__):
+        self.action()
+        return np.ones(1)
+
+
+def an_add_whose_exception_is_dropped_still_fails_the_round(world, layout):
+    def interrupt():
+        raise KeyboardInterrupt
+
+    def dropping(call, *arguments, **keywords):
+        with pytest.raises((TypeError, UsageError, RoundFailed, KeyboardInterrupt)):
+            call(*arguments, **keywords)
+
+    for mistake in [
+        lambda writes: dropping(writes.add, [0.5], [1.0]),
+        lambda writes: dropping(writes.add, [0]),
+        lambda writes: dropping(writes.add, [0], [1.0], tag=1),
+        lambda writes: dropping(writes.add, [0], Values(interrupt)),
+        lambda writes: writes.add([0], Values(lambda: dropping(writes.add, [0], [1.0]))),
+    ]:
+        with pytest.raises(RoundFailed, match="rank 1"), world.accumulate(layout, "sum") as writes:
+            writes.add([0], [1.0])
+            if world.rank == 1:
+                mistake(writes)
+
+
+def an_end_during_another_threads_add_fails_the_round(world, layout):
+    writes, is_adding, is_ending = world.accumulate(layout, "sum"), threading.Event(), threading.Event()
+    with ThreadPoolExecutor(1) as threads, pytest.raises(RoundFailed, match=r"rank 1 .*during an add"):
+        if world.rank == 1:
+            threads.submit(writes.add, [0], Values(lambda: (is_adding.set(), is_ending.wait())))
+            is_adding.wait()
+            # The other thread needs the GIL, which this one keeps until `finish` waits.
+            sys.setswitchinterval(100)
+            is_ending.set()
+        writes.finish()
+
+
 with coscatter.join(budget="16MiB") as world:
     the_bits_are_those_of_one_scatter(world, Layout.blocks(3_000_000, 3), 2_500_000, decades=1)
     the_bits_are_those_of_one_scatter(world, Layout.blocks(60_000, 3), 1_500_000)
@@ -81,4 +137,7 @@ with coscatter.join(budget="16MiB") as world:
     for count in [1, 200_000]:
         a_mistake_on_one_rank_fails_everywhere(world, Layout.blocks(3, 3), count)
     no_other_round_is_made_meanwhile(world, Layout.blocks(3, 3))
+    threads_that_add_at_once_take_turns(world, Layout.blocks(3, 3))
+    an_add_whose_exception_is_dropped_still_fails_the_round(world, Layout.blocks(3, 3))
+    an_end_during_another_threads_add_fails_the_round(world, Layout.blocks(3, 3))
 print("passed")
