@@ -403,9 +403,19 @@ impl World {
         Ok(self.joined()?.try_kept().map_err(raise)?.into_iter().map(Commit).collect())
     }
 
-    /// The result of a kept round, which had this layout. Not collective.
-    fn open(&self, py: Python<'_>, commit: &Commit, layout: &Layout) -> PyResult<Scattered> {
-        let (world, commit, layout) = (self.joined()?, commit.0, layout.0.clone());
+    /// The result of a kept round, which had this layout. `commit` is the round's commit or its number. Not collective.
+    fn open(&self, py: Python<'_>, commit: &Bound<'_, PyAny>, layout: &Layout) -> PyResult<Scattered> {
+        let (world, layout) = (self.joined()?, layout.0.clone());
+        let known = commit.cast::<Commit>().ok().map(|it| it.get().0);
+        let round = known.map_or_else(|| commit.extract().map(Round), |it| Ok(it.round))?;
+        let found =
+            known.map_or_else(|| waiting::blocking(py, || commit_of(&world, round)), |it| Ok(Some(it)))?;
+        // The library says what has become of it.
+        let Some(commit) = found else {
+            return waiting::blocking(py, || {
+                open::<f64>(&world, round, &layout, Item::Plain(coscatter::Type::F64))
+            });
+        };
         // The log has a complex sum as one of floats. The caller's layout tells, and the library checks it.
         let is_doubled = u64::from(commit.components) == 2 * u64::from(layout.components());
         let is_complex = is_doubled && commit.op == Op::Sum && commit.ty.is_float();
@@ -464,6 +474,15 @@ impl World {
 
     fn __repr__(&self) -> String {
         format!("<World: rank {} of {}>", self.rank, self.size)
+    }
+}
+
+/// That of a kept `round`, or of one that the last checkpoint names.
+fn commit_of(world: &coscatter::World, round: Round) -> coscatter::Result<Option<coscatter::Commit>> {
+    let among = |commits: Vec<coscatter::Commit>| commits.into_iter().find(|it| it.round == round);
+    match among(world.try_kept()?) {
+        None => Ok(world.last_checkpoint()?.and_then(|it| among(it.rounds()))),
+        kept => Ok(kept),
     }
 }
 

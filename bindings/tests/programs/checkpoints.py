@@ -28,6 +28,7 @@ def records_come_back_with_their_rounds(world):
         world.rank
     )
     assert world.open(saved.rounds[0], grid).read([2]) == [1.5 * world.size]
+    assert world.open(saved.rounds[0].round, grid).read([2]) == [1.5 * world.size]
     everyone = np.concatenate([particles(rank) for rank in range(world.size)])
     np.testing.assert_array_equal(world.restore(saved, dtype=PARTICLE), particles(world.rank), strict=True)
     np.testing.assert_array_equal(

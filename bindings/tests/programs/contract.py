@@ -322,6 +322,11 @@ def open_rounds_cancel_expire_and_reopen(world, grid):
     last = world.last_committed()
     assert (last.op, last.dtype, last) == ("sum", np.int64, world.outcome(results[4].round))
     assert world.open(last, grid).read([0]) == 4 * world.size
+    assert world.open(last.round, grid).local.tobytes() == results[4].local.tobytes()
+    with pytest.raises(coscatter.Expired):
+        world.open(results[0].round, grid)
+    with pytest.raises(coscatter.UsageError):
+        world.open(last.round + 9, grid)
     with pytest.raises(coscatter.Expired):
         results[0].read([0, CELLS - 1])
 
