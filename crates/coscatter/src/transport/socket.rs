@@ -37,10 +37,12 @@ const MOST_FILES: usize = 2;
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     /// Between two repeats. TCP takes a cut for a long round trip, and would then wait as long to repeat a loss.
+    /// Before Linux 6.15 it has no such limit.
     pause: Duration,
     /// For a connection to be made.
     pub connect: Duration,
     /// For an acknowledgement. TCP doubles its pause after each loss, so it would notice late that a cut has healed.
+    /// It also ends a connection whose window stays closed so long, as a paused rank's does. The channel then resumes.
     pub unacknowledged: Duration,
 }
 
@@ -87,13 +89,27 @@ impl Socket {
 
     /// Sets a TCP option that we can do without.
     fn wish(&self, option: libc::c_int, value: libc::c_int) {
-        self.set_option(libc::IPPROTO_TCP, option, value);
+        if let Err(error) = self.set_option(libc::IPPROTO_TCP, option, value) {
+            tracing::info!("doing without TCP's option {option} = {value}: {error}");
+        }
     }
 
-    fn set_option(&self, level: libc::c_int, option: libc::c_int, value: libc::c_int) {
+    /// It is no error if this kernel or this kind of socket has no such option, or a sandbox forbids it.
+    fn set_option(&self, level: libc::c_int, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
         let (fd, size) = (self.0.as_raw_fd(), size_of::<libc::c_int>() as libc::socklen_t);
         // SAFETY: the descriptor is open, and the pointer is to a live `c_int` of `size` bytes.
-        unsafe { libc::setsockopt(fd, level, option, (&raw const value).cast(), size) };
+        let status = unsafe { libc::setsockopt(fd, level, option, (&raw const value).cast(), size) };
+        match (status != 0).then(io::Error::last_os_error) {
+            Some(error)
+                if !matches!(
+                    error.raw_os_error(),
+                    Some(libc::ENOPROTOOPT | libc::EOPNOTSUPP | libc::EPERM)
+                ) =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn listen(address: SocketAddr) -> io::Result<Socket> {
@@ -135,7 +151,7 @@ impl Socket {
     /// A local socket that takes no files yet, where the kernel can see to that. Those that it accepts inherit this.
     pub fn local() -> io::Result<Socket> {
         let socket = Socket::new(AddressFamily::UNIX)?;
-        socket.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
+        socket.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 0)?;
         Ok(socket)
     }
 
@@ -149,10 +165,7 @@ impl Socket {
             libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &mut size)
         };
         let is_own = [0, rustix::process::geteuid().as_raw()].contains(&peer.uid);
-        if is_own {
-            self.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 1);
-        }
-        is_own
+        is_own && self.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 1).is_ok()
     }
 
     /// Lets nothing more arrive at a local socket: no bytes, and at a listener no connections.
