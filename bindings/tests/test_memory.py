@@ -32,7 +32,9 @@ def test_many_small_results_that_are_freed_leave_a_rank_within_its_bound(sizes):
 def test_a_round_of_local_writes_frees_a_part_of_the_pool_or_does_without_that_room(pool):
     if pool == "locked" and os.geteuid() != 0:
         leave_out("needs root")
-    assert launch(2, sys.executable, PROGRAMS / "ceded.py", pool).count("passed") == 2
+    # On one host, since a rank keeps its whole pool once it has found a link slow.
+    output = run("coscatter", "run", "-n", 2, "--", sys.executable, PROGRAMS / "ceded.py", pool)
+    assert output.count("passed") == 2
 
 
 def test_no_array_is_resized_while_a_call_uses_it(tmp_path):
