@@ -193,6 +193,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [One shortage of memory failed a pattern's complex rounds for good](bug-pattern-out-of-memory-for-good.md)
 - [Reads of two pinned rounds loaded a whole block for every chunk](bug-pinned-reads-thrash.md)
 - [The first command of a pipeline was taken for the script](bug-pipeline-leader-taken-for-script.md)
+- [The pool never gave its pages back](bug-pool-keeps-its-pages.md)
 - [Posts fill the seeds' links during a recovery](bug-posts-fill-the-seeds-links.md)
 - [Cases that differed in the variable `PREFIX` were summed](bug-prefix-tells-no-cases.md)
 - [The printed command to resume began a new job](bug-printed-command-starts-afresh.md)
@@ -203,6 +204,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)
 - [A rank gave up a copy that its owner wrote again in mid-fetch](bug-refetch-gives-up-copy.md)
+- [An accumulation committed without the adds that it had refused](bug-refused-add-still-commits.md)
 - [A start was refused for a block that was stored during its roll call](bug-refused-amid-the-last-fetch.md)
 - [A refused start left empty stores on the wrong timeline](bug-refused-start-marks-empty-stores.md)
 - [A start that was refused had first ousted a block's last holder](bug-refused-start-ousts-a-holder.md)
@@ -220,6 +222,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A resize deleted a block's second copy before it had made a new one](bug-resize-deletes-second-copy.md)
 - [`--resize` in the command of two hosts refused a new disk](bug-resize-refuses-a-new-disk.md)
 - [A resize took stores that it could not read for missing](bug-resize-takes-errors-for-absence.md)
+- [A NumPy array that was resized during a call killed its rank](bug-resized-array-kills-its-rank.md)
 - [A job that had resumed with `--resize` ended its healthy ranks](bug-resized-job-ends-its-survivors.md)
 - [Each move in a resized job stood still for half the join timeout](bug-resized-job-moves-late.md)
 - [A host that lost its disk during another's return stopped both](bug-restart-beside-a-return.md)

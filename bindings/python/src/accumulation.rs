@@ -9,7 +9,7 @@ use crate::on_demand::{Writes, item_named};
 use crate::output::Output;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
-use crate::turns::{Turn, Turns};
+use crate::turns::Turns;
 use crate::{convert, waiting};
 use coscatter::{Item, Op, World, with_element};
 use pyo3::exceptions::PyException;
@@ -29,7 +29,6 @@ pub(crate) struct Accumulation {
     adds: AtomicUsize,
     /// Why the round must fail. The next turn tells the library, since a call that was refused may have had none.
     refusal: OnceLock<&'static str>,
-    process: u32,
     result: OnceLock<Py<Scattered>>,
 }
 
@@ -95,23 +94,12 @@ impl Accumulation {
             open: Turns::new(Some(open)),
             adds: AtomicUsize::new(0),
             refusal: OnceLock::new(),
-            process: std::process::id(),
             result: OnceLock::new(),
         }))
     }
 
-    fn turn(&self, py: Python<'_>) -> PyResult<Turn<'_, Option<Box<dyn Open>>>> {
-        // A forked child lacks the thread that would end the present turn.
-        if std::process::id() != self.process {
-            return Err(usage(
-                "this accumulation belongs to the process that opened it, and not to a forked child",
-            ));
-        }
-        self.open.take(py)
-    }
-
     fn add_in_turn(&self, cells: Argument, values: Argument) -> PyResult<()> {
-        let (py, mut turn) = (cells.py(), self.turn(cells.py())?);
+        let (py, mut turn) = (cells.py(), self.open.take(cells.py())?);
         let open = turn.value.as_mut().ok_or_else(|| usage("this accumulation is finished"))?;
         if let Some(why) = self.refusal.get() {
             return waiting::blocking(py, || Err(open.refuse(why)));
@@ -159,7 +147,7 @@ impl Accumulation {
         if self.adds.load(SeqCst) > 0 {
             _ = self.refusal.set("it finished its accumulation during an add");
         }
-        let open = self.turn(py)?.value.take();
+        let open = self.open.take(py)?.value.take();
         if let Some(mut open) = open {
             let finished = waiting::blocking(py, || match self.refusal.get() {
                 Some(why) => Err(open.refuse(why)),
@@ -185,12 +173,12 @@ impl Accumulation {
         if kind.is_none() {
             return self.finish(kind.py()).map(drop);
         }
-        if std::process::id() != self.process {
+        if self.open.is_forked() {
             return Ok(());
         }
         _ = self.refusal.set("an exception ended its accumulation");
         let py = kind.py();
-        let open = self.turn(py)?.value.take();
+        let open = self.open.take(py)?.value.take();
         // After Ctrl-C it is only dropped, which fails the round without a wait.
         let Some(mut open) = open.filter(|_| error.is_instance_of::<PyException>()) else { return Ok(()) };
         let why = describe(py, || error.repr())?;

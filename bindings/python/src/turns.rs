@@ -1,4 +1,6 @@
-//! Lets threads use one value in turn. They wait without the GIL, which the holder may need, and Ctrl-C ends the wait.
+//! Lets threads use an accumulation in turn. They wait without the GIL, which the holder may need, and Ctrl-C ends the wait.
+//!
+//! A turn that nobody waits for makes no system call, which would take as long as a small `add`.
 
 use crate::errors::usage;
 use crate::locking::lock;
@@ -11,11 +13,12 @@ pub(crate) struct Turns<T> {
     /// Never locked around Python code.
     slot: Mutex<Slot<T>>,
     returned: Condvar,
+    process: u32,
 }
 
 enum Slot<T> {
     Free(T),
-    Lent(ThreadId),
+    Lent { to: ThreadId, is_awaited: bool },
 }
 
 /// The value, until this is dropped.
@@ -26,31 +29,42 @@ pub(crate) struct Turn<'a, T: Default> {
 
 impl<T: Default + Send> Turns<T> {
     pub fn new(value: T) -> Turns<T> {
-        Turns { slot: Mutex::new(Slot::Free(value)), returned: Condvar::new() }
+        Turns { slot: Mutex::new(Slot::Free(value)), returned: Condvar::new(), process: std::process::id() }
+    }
+
+    pub fn is_forked(&self) -> bool {
+        std::process::id() != self.process
     }
 
     /// Waits until no other thread has the value.
     pub fn take(&self, py: Python<'_>) -> PyResult<Turn<'_, T>> {
         let me = thread::current().id();
-        let is_lent = |slot: &mut Slot<T>| matches!(slot, Slot::Lent(_));
         loop {
-            let mut slot = lock(&self.slot);
-            let holder = match &mut *slot {
-                Slot::Lent(holder) => *holder,
-                Slot::Free(value) => {
-                    let value = std::mem::take(value);
-                    *slot = Slot::Lent(me);
-                    return Ok(Turn { value, of: self });
-                }
+            let holder = match self.slot.try_lock().as_deref_mut() {
+                Ok(slot) => match slot {
+                    Slot::Free(value) => {
+                        let value = std::mem::take(value);
+                        *slot = Slot::Lent { to: me, is_awaited: false };
+                        return Ok(Turn { value, of: self });
+                    }
+                    Slot::Lent { to, .. } => Some(*to),
+                },
+                Err(_) => None,
             };
-            drop(slot);
             // As from a signal's handler, or an argument's `__array__`.
-            if holder == me {
+            if holder == Some(me) {
                 return Err(usage("this call was made within another of the same accumulation"));
             }
+            // The child lacks the thread that would end the present turn.
+            if self.is_forked() {
+                return Err(usage("this accumulation belongs to the process that opened it"));
+            }
             waiting::poll(py, None, |slice| {
-                let waited = self.returned.wait_timeout_while(lock(&self.slot), slice, is_lent);
-                !waited.unwrap_or_else(PoisonError::into_inner).1.timed_out()
+                let mut slot = lock(&self.slot);
+                let Slot::Lent { is_awaited, .. } = &mut *slot else { return true };
+                *is_awaited = true;
+                drop(self.returned.wait_timeout(slot, slice).unwrap_or_else(PoisonError::into_inner));
+                true
             })?;
         }
     }
@@ -58,7 +72,9 @@ impl<T: Default + Send> Turns<T> {
 
 impl<T: Default> Drop for Turn<'_, T> {
     fn drop(&mut self) {
-        *lock(&self.of.slot) = Slot::Free(std::mem::take(&mut self.value));
-        self.of.returned.notify_all();
+        let lent = std::mem::replace(&mut *lock(&self.of.slot), Slot::Free(std::mem::take(&mut self.value)));
+        if matches!(lent, Slot::Lent { is_awaited: true, .. }) {
+            self.of.returned.notify_all();
+        }
     }
 }

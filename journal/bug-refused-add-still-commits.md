@@ -1,0 +1,13 @@
+# An accumulation committed without the adds that it had refused
+
+**Found by** adding from a `ThreadPoolExecutor` in Python, whose futures nobody read.
+
+**Cause.** An `add` during another thread's raised a usage error, and left the round as it was. So did one with a missing argument, one within another, and one that Ctrl-C ended while its arguments were converted.
+In Rust, C and Fortran every error of an `add` already failed the round.
+
+**Fix.** Threads take turns, and wait without the GIL. One rule covers the rest: an `add` that raises anything marks the accumulation, and the next call fails its round. So does an end during another thread's `add`,
+since adds that have not begun may follow it.
+
+**Tests.** The last three cases of `programs/accumulate.py`.
+
+**What stays.** A forked child's `add` is refused, and does not fail its parent's round. In C and Fortran, two threads must not use one accumulation at once.
