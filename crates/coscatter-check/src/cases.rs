@@ -8,7 +8,7 @@ use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
 use crate::search::{Report, explore};
-use crate::{custody, resize, seats};
+use crate::{custody, permit, resize, seats};
 use std::fmt;
 
 /// How long a case takes.
@@ -34,6 +34,7 @@ enum Model {
     Resize(resize::Bounds),
     Custody(custody::Bounds),
     Seats(seats::Bounds),
+    Permit(permit::Bounds),
 }
 
 /// One search.
@@ -58,6 +59,7 @@ impl Case {
             Model::Resize(bounds) => resize::explore(bounds, goal),
             Model::Custody(bounds) => custody::explore(bounds, goal),
             Model::Seats(bounds) => seats::explore(bounds, goal),
+            Model::Permit(bounds) => permit::explore(bounds, goal),
         }
     }
 
@@ -79,6 +81,7 @@ impl fmt::Display for Case {
             Model::Commit(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Custody(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Seats(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Permit(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
         }
     }
@@ -100,6 +103,7 @@ pub fn cases() -> Vec<Case> {
         resized(),
         custody(),
         seats(),
+        permit(),
     ]
     .into_iter()
     .flatten()
@@ -422,5 +426,26 @@ fn seats() -> Vec<Case> {
         (YoungerHistory, LostCommit),
     ];
     let flawed = flaws.map(|(flaw, finding)| case(shapes[1], Some(flaw), Expect::Counterexample(finding)));
+    sound.into_iter().chain(flawed).collect()
+}
+
+/// A job begins once, and a crash as it begins does not keep it from beginning.
+fn permit() -> Vec<Case> {
+    use permit::Flaw::{NeverSpent, NoPermit, SpentFirst, SpentLast, SpentOnlyAtBeginning};
+    let case = |ranks, flaw, expect| Case {
+        claim: "permit",
+        size: Size::Small,
+        model: Model::Permit(permit::Bounds { ranks, flaw }),
+        expect,
+    };
+    let sound = [1, 2, 3].map(|ranks| case(ranks, None, Expect::Exactly(&[], &[Path::HalfSaved])));
+    let flaws = [
+        (NoPermit, LostCommit),
+        (NeverSpent, LostCommit),
+        (SpentFirst, Finding::NeedlessStop),
+        (SpentLast, LostCommit),
+        (SpentOnlyAtBeginning, LostCommit),
+    ];
+    let flawed = flaws.map(|(flaw, finding)| case(2, Some(flaw), Expect::Counterexample(finding)));
     sound.into_iter().chain(flawed).collect()
 }

@@ -4,7 +4,8 @@
 //! abstracted: `coordinator` is the votes and the majority log, `recovery` and `handover` the two ways to begin
 //! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
 //! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of rival starts on any stores, and
-//! `custody` one of the stores that must be heard before a block is given up. `seats` has starts beside a job that runs.
+//! `custody` one of the stores that must be heard before a block is given up. `seats` has starts beside a job that runs,
+//! and `permit` the beginning of a job.
 
 mod bounds;
 mod cases;
@@ -14,6 +15,7 @@ mod digits;
 mod finding;
 mod handover;
 mod path;
+mod permit;
 mod real;
 mod recovery;
 mod resize;

@@ -76,3 +76,8 @@ fn a_block_is_given_up_only_once_every_store_that_may_have_it_is_heard_or_declar
 fn later_starts_take_only_the_seats_that_a_running_job_can_do_without() {
     check("seats");
 }
+
+#[test]
+fn a_job_begins_once_whatever_crashes_and_whichever_stores_are_lost() {
+    check("permit");
+}
