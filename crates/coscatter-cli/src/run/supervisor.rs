@@ -10,7 +10,7 @@ use super::store::TemporaryStore;
 use anyhow::{Context, Result};
 use coscatter::Rank;
 use coscatter::observe::{
-    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Logbook, Note, known_seeds_variable, name_ranks,
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Ledger, Logbook, Note, known_seeds_variable, name_ranks,
     remove_stale_ids,
 };
 use rustix::process::{
@@ -21,6 +21,7 @@ use signal_hook::consts::{SIGCHLD, SIGTSTP, SIGXFSZ};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -125,6 +126,7 @@ struct Job<'a> {
     /// Further groups that were asked to end. A script's program has its own under `timeout`, `setsid` or `set -m`.
     strays: HashSet<Pid>,
     logbook: Option<Logbook>,
+    ledger: Arc<Ledger>,
     /// The ranks whose last processes were superseded, each with its exit code once it has one.
     superseded: Vec<(u32, u8)>,
     input: Input,
@@ -162,6 +164,7 @@ impl<'a> Job<'a> {
             strays: HashSet::new(),
             superseded: Vec::new(),
             logbook: logbook.context("cannot make a file in memory")?,
+            ledger: Ledger::new().context("cannot make a file in memory")?.into(),
             is_asked_to_stop: false,
             phase: Phase::Running,
             deadline: None,
@@ -512,6 +515,13 @@ impl<'a> Job<'a> {
             command.stdout(Stdio::piped()).stderr(Stdio::piped());
         }
         die_with_us(&mut command);
+        let ledger = self.ledger.clone();
+        let note = move || {
+            ledger.note_start(rank);
+            Ok(())
+        };
+        // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+        unsafe { command.env(Ledger::VARIABLE, self.ledger.path()).pre_exec(note) };
         command
     }
 }

@@ -18,6 +18,7 @@ pub use crate::bootstrap::config::{
 };
 pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
+pub use crate::os::ledger::Ledger;
 pub use crate::store::{history_in_store, read_in_store, world_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};

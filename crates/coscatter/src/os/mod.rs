@@ -6,6 +6,7 @@ pub(crate) mod floats;
 pub(crate) mod free_lists;
 pub(crate) mod heap;
 pub(crate) mod kernel_copy;
+pub(crate) mod ledger;
 pub(crate) mod loader;
 pub(crate) mod logs;
 pub(crate) mod notes;

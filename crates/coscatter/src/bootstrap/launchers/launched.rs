@@ -7,9 +7,10 @@ use super::ancestry::{
 };
 use super::claim::Variables;
 use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
-use super::known::{AGENTS, LAUNCHERS, Launcher, SUPERVISOR};
+use super::known::{AGENTS, LAUNCHERS, Launcher, OUR_LAUNCHER, SUPERVISOR};
 use super::nesting::Innermost;
 use super::script::{Script, has_our_place};
+use crate::os::ledger::Ledger;
 
 /// What the innermost launcher has started.
 pub(crate) struct Launched {
@@ -74,6 +75,28 @@ pub(crate) fn start_id() -> Option<String> {
         _ => claim.id + &variables.any(&["PMIX_SERVER_URI2"]),
     };
     Some(format!("{} {} {id}", boot()?, claim.rank.value))
+}
+
+/// Whether this is the very process that the launcher of this name has started as `rank`, and not one below that.
+///
+/// A process that its script has detached has a parent without the rank's variables too. So those decide only where the
+/// launcher's daemon has no known name.
+pub(crate) fn is_started_by(launcher: &str, rank: usize) -> bool {
+    let Some(launcher) = LAUNCHERS.iter().find(|it| it.name == launcher) else { return false };
+    // Its supervisor adopts orphans, so their parent does not give them away.
+    if launcher.name == OUR_LAUNCHER
+        && let Some(is_started) = Ledger::of_launcher().and_then(|it| it.has_started_us(rank as u32))
+    {
+        return is_started;
+    }
+    let Some(parent) = ancestors().next() else { return false };
+    if matches!(Daemon::of(&parent), Some(Daemon::OfRanks(name)) if launcher.daemons.contains(&name)) {
+        return true;
+    }
+    let adopts_orphans = || parent == "1" || program_name(&parent).is_some_and(|it| it == "systemd");
+    (launcher.daemons.is_empty() || launcher.is_convention)
+        && !has_our_place(launcher, &parent)
+        && (agent(&parent).is_some() || !adopts_orphans())
 }
 
 /// For a process with no launcher's variables: the launcher, if the process may be one of several ranks of it.

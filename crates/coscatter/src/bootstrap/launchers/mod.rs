@@ -25,7 +25,7 @@ pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
-pub(crate) use launched::{Launched, launched_process, start_id};
+pub(crate) use launched::{Launched, is_started_by, launched_process, start_id};
 pub(crate) use script::{Script, change, variables_of_case, variables_of_launch};
 
 use crate::error::{Error, Result};

@@ -11,7 +11,8 @@ pub use crate::os::notes::remove_stale_ids;
 
 use crate::bootstrap::config::{Config, is_broadcast_copy};
 use crate::bootstrap::launchers::{
-    Script, change, lasting_name, launched_process, start_id, variables_of_case, variables_of_launch,
+    Script, change, is_started_by, lasting_name, launched_process, start_id, variables_of_case,
+    variables_of_launch,
 };
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
@@ -81,6 +82,11 @@ impl Joining {
                  ranks a name that no other job has, or give torchrun such an --rdzv-id",
                 start.launcher
             );
+            return Err(Error::bad_setting("COSCATTER_WORLD", problem));
+        }
+        if config.world.is_none() && !is_started_by(start.launcher, config.rank) {
+            let problem =
+                "is needed, since the launcher has started a script or a wrapper, and not this process";
             return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
         id.replaces = start.marks.job;
