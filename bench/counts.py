@@ -52,6 +52,7 @@ def count(
 ) -> Counter[str]:
     with tempfile.TemporaryDirectory() as folder:
         script = f'[ "$COSCATTER_RANK" != {args.rank} ] || exec {tool}"$0" "$@"; exec "$@"'
+        script = "export COSCATTER_WORLD=main; " + script
         launch = ["coscatter", "run", "-n", str(args.ranks), "--hosts", str(args.hosts), "--"]
         rank = ["sh", "-c", script, f"{folder}/out", args.program, str(rounds)]
         subprocess.run(launch + rank, check=True, stdout=subprocess.DEVNULL)

@@ -48,6 +48,10 @@ class Job:
         self.folder, machines = Path(os.environ["TESTBED_STORES"]) / "job", len(os.listdir("/run/netns"))
         self.folder.mkdir(parents=True)
         self.launchers, environment = [], os.environ | {"COSCATTER_KEY": secrets.token_hex(16)}
+        # The very file that `coscatter new` writes, so that the program can be a build without that command.
+        environment["COSCATTER_JOB"] = secrets.token_hex(8)
+        (self.folder / "0").mkdir()
+        (self.folder / "0/job-id").write_text(environment["COSCATTER_JOB"])
         if not program:
             program = f"{args.program} bench storm --writes {args.writes} --steps {args.steps} --patience 10m"
             program += f" --record {self.folder}/record"

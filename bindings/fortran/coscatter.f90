@@ -90,6 +90,7 @@ module coscatter
                             coscatter_located_f32, coscatter_located_f64, coscatter_located_i32, coscatter_located_i64, &
                             coscatter_config_set, join_launched, coscatter_close, coscatter_free, &
                             coscatter_host_of, coscatter_host_name, coscatter_status_json, coscatter_memory_bound, &
+                            coscatter_job, coscatter_new_job, &
                             coscatter_layout_blocks, coscatter_layout_block, &
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &

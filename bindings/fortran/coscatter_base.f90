@@ -148,6 +148,31 @@ contains
     call fetch_text(world%handle, name, stat, host_of=rank)
   end subroutine
 
+  !> The job's id, which resumes it as COSCATTER_JOB.
+  subroutine coscatter_job(world, id, stat)
+    type(coscatter_world), intent(in) :: world
+    character(:), allocatable, intent(out) :: id
+    integer, intent(out), optional :: stat
+    call fetch_text(world%handle, id, stat, json_by=c_job)
+  end subroutine
+
+  !> Draws the id of a new job. A stored one can begin once, with rank 0's store in the folder `store`.
+  subroutine coscatter_new_job(id, store, stat)
+    character(:), allocatable, intent(out) :: id
+    character(*), intent(in), optional :: store
+    integer, intent(out), optional :: stat
+    character(32, c_char) :: text
+    integer(c_int32_t) :: status
+    text = c_null_char
+    if (present(store)) then
+      status = c_new_job(c_text(store), text, len(text, c_size_t))
+    else
+      status = c_new_job(id=text, capacity=len(text, c_size_t))
+    end if
+    id = text(:index(text, c_null_char) - 1)
+    call finish(status, stat)
+  end subroutine
+
   subroutine layout_blocks64(world, cells, layout, components, stat)
     type(coscatter_world), intent(in) :: world
     integer(c_int64_t), intent(in) :: cells

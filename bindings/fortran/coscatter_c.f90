@@ -79,6 +79,7 @@ module coscatter_c
   procedure(round_call), bind(C, name='coscatter_scatter') :: c_scatter
   procedure(round_call), bind(C, name='coscatter_begin_checked') :: c_begin
   procedure(json_call), bind(C, name='coscatter_status_json') :: c_status_json
+  procedure(json_call), bind(C, name='coscatter_job') :: c_job
   procedure(json_call), bind(C, name='coscatter_stats_json') :: c_stats_json
 
   interface
@@ -125,6 +126,13 @@ module coscatter_c
       import
       type(c_ptr), value :: config
       character(kind=c_char), intent(in) :: name(*), value(*)
+    end function
+
+    integer(c_int32_t) function c_new_job(store, id, capacity) bind(C, name='coscatter_new_job')
+      import
+      character(kind=c_char), intent(in), optional :: store(*)
+      character(kind=c_char), intent(out) :: id(*)
+      integer(c_size_t), value :: capacity
     end function
 
     integer(c_int32_t) function c_join(config, world) bind(C, name='coscatter_join')

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import re
 import signal
 import socket
 import subprocess
@@ -37,6 +36,7 @@ class Machines:
         self.environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
         # Words before each rank's program, and before each command.
         self.wrapper, self.enter = [], []
+        self.program = PROGRAMS / "mover.py"
         run("coscatter", "key", folder / "key")
         self.touch("events")
         (folder / "input").write_text("parameters")
@@ -62,8 +62,16 @@ class Machines:
                 [*self.enter, *command], env=self.environment | {"COSCATTER_HOST": name}, **pipes
             )
 
+    def new_job(self, first="m0"):
+        """Gives all later commands the id of a new job, whose rank 0 is on the machine `first`."""
+        store = [] if self.store is None else [self.store.format(first)]
+        made = subprocess.check_output(["coscatter", "new", *store], cwd=self.folder, env=self.environment)
+        self.environment["COSCATTER_JOB"] = made.decode().strip()
+
     def launch(self, name, *options, ranks=2):
-        program = [*self.wrapper, sys.executable, PROGRAMS / "mover.py"]
+        if "COSCATTER_JOB" not in self.environment:
+            self.new_job()
+        program = [*self.wrapper, sys.executable, self.program]
         store = [] if self.store is None else [f"--store={self.store.format(name)}"]
         self.spawn(
             name,
@@ -98,12 +106,6 @@ class Machines:
     def spare(self, name, *options, ranks=2):
         self.launch(name, "--spare", *options, ranks=ranks)
         self.hear(name, "has met the job")
-
-    def way_in(self, name):
-        """Waits until a launcher is refused, and gives the option that it was told to add."""
-        self.wait(lambda: self.commands[name].poll() or self.events("step", host=name), "a verdict")
-        assert not self.events("step", host=name)
-        return re.search(r"--replace=\w+", self.said(name))[0]
 
     def drain(self, host, *options):
         self.spawn(f"drain-{host}", "coscatter", "drain", host, *options)

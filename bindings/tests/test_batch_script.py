@@ -49,7 +49,9 @@ def test_the_job_ends_once_no_spare_is_left_for_a_lost_rank():
 
 @pytest.mark.parametrize("failing, is_completed", [("none", True), ("node4", False)])
 def test_a_job_is_recorded_as_completed_after_a_takeover_if_all_its_ranks_end_well(failing, is_completed):
-    script = SCRIPT.replace("exec ", "").replace("<input", f"<input && test $(hostname) != {failing}")
+    script = SCRIPT.replace("exec ", "COSCATTER_WORLD=main ").replace(
+        "<input", f"<input && test $(hostname) != {failing}"
+    )
     story = f"""
         (until grep -q step events; do sleep 0.1; done; kill $(cat supervisor-node2)
         until_step_on node4; touch finish) &
@@ -57,3 +59,19 @@ def test_a_job_is_recorded_as_completed_after_a_takeover_if_all_its_ranks_end_we
     on_slurm("bash", "-c", SHELL + story, nodes=4)
     assert (int(open("code").read()) == 0) == is_completed
     assert "taking over rank 1" in open("out").read()
+
+
+def test_a_job_resumes_when_it_is_requeued_or_given_its_id_and_a_new_submission_is_refused():
+    # A requeue takes minutes, so the script is run again as Slurm would: with the same number, and a count.
+    submit = "COSCATTER_STORE=$PWD/results sbatch --wait --nodes=2"
+    story = f"""
+        touch finish
+        {submit} -o first {SCRIPT}
+        {submit} -o new {SCRIPT}
+        COSCATTER_JOB=$(cat results/job-id) {submit} -o given {SCRIPT}
+        COSCATTER_STORE=$PWD/results salloc --nodes=2 bash -c '
+            cp slurm-1.id slurm-$SLURM_JOB_ID.id; SLURM_RESTART_COUNT=1 "$@"' - {SCRIPT} >requeued 2>&1"""
+    on_slurm("bash", "-c", SHELL + story)
+    said = {name: open(name).read() for name in ["first", "new", "given", "requeued"]}
+    assert ["resuming the job" in it for it in said.values()] == [False, False, True, True], said
+    assert f"set COSCATTER_JOB={open('results/job-id').read().strip()}." in said["new"]

@@ -3,7 +3,7 @@
 import sys
 
 import numpy as np
-from tools import PROGRAMS, build, launch, run
+from tools import PROGRAMS, build, job_in, launch, run
 
 
 def test_c():
@@ -24,6 +24,9 @@ def test_python_and_the_export_of_its_last_round(tmp_path):
 
 
 def test_a_resized_job_finds_its_array_in_other_boxes(tmp_path):
-    program, options = [sys.executable, PROGRAMS / "dealt_boxes.py"], ["--store", tmp_path]
+    program, options = (
+        [sys.executable, PROGRAMS / "dealt_boxes.py"],
+        ["--store", tmp_path, "--job", job_in(tmp_path)],
+    )
     assert launch(3, *program, options=options).count("found") == 0
     assert launch(2, *program, options=["--resize", *options]).count("found") == 2

@@ -12,7 +12,7 @@ import subprocess
 import time
 
 import pytest
-from tools import HANG_SECONDS, digests, run
+from tools import HANG_SECONDS, digests, job_in, run
 
 PORTS = itertools.count(7900)
 STEPS = 60
@@ -35,9 +35,11 @@ class Cluster:
         self.seed = socket.inet_ntoa((0x7F40_0000 | os.getpid()).to_bytes(4, "big")), next(PORTS)
         self.timeout = "300s"
         run("coscatter", "key", folder / "key")
+        self.job = job_in(folder / "m0")
 
     def spawn(self, name, *arguments):
         settings = dict(HOST=name, BUDGET="16MiB", RECORD="record", TIMEOUT=self.timeout, KEY_FILE="key")
+        settings["JOB"] = self.job
         settings["SEEDS"] = "{}:{}".format(*self.seed)
         environment = os.environ | {f"COSCATTER_{name}": value for name, value in settings.items()}
         with open(self.folder / f"{name}.log", "w") as log:
@@ -200,7 +202,7 @@ def test_a_resize_beside_survivors_refuses_most_voters_on_empty_stores_and_those
         cluster.code(name)
     cluster.go_on()
     for host in (0, 2, 4):
-        cluster.add(f"--node={host}", "--resize", "--replace")
+        cluster.add(f"--node={host}", "--resize")
     for name in (refused := ["m5", "m6", "m7"]):
         assert cluster.code(name) == 1 and "2 of the job's 5 voters" in cluster.said(name)
     for name in (survivors := ["m1", "m3"]):

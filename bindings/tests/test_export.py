@@ -8,7 +8,7 @@ import sys
 
 import numpy as np
 import pytest
-from tools import PROGRAMS, ROOT, launch, need, run
+from tools import PROGRAMS, ROOT, job_in, launch, need, run
 
 RELEASES = ROOT / "crates/coscatter/tests/stores/crashed"
 
@@ -86,7 +86,7 @@ def test_blocks_count_only_if_a_state_of_the_same_run_has_heard_them_commit(tmp_
             world = coscatter.join()
             world.scatter(coscatter.Layout.blocks(2, 2), "max", [0, 1], [{value}, {value}], tag=5)
             world.close()"""
-        launch(2, "env", "COSCATTER_JOB=river", sys.executable, "-c", program, options=("--store", store))
+        launch(2, sys.executable, "-c", program, options=("--store", store, "--job", job_in(store)))
 
     store, other, out = tmp_path / "store", tmp_path / "other", tmp_path / "out.npy"
     commit(store, 1)

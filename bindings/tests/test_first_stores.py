@@ -12,7 +12,7 @@ def test_the_first_of_two_machines_can_be_started_again_before_any_commit(tmp_pa
         idle = (
             "import coscatter, signal; world = coscatter.join(); print('is in', flush=True); signal.pause()"
         )
-        job.wrapper = ["env", "COSCATTER_JOB=idle", sys.executable, "-c", idle]
+        job.wrapper = [sys.executable, "-c", idle]
         job.sizes, job.options, job.store = [2, 2], (), None
         job.environment["TMPDIR"] = str(tmp_path)
         job.boot(0)

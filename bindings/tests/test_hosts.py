@@ -104,7 +104,7 @@ def test_cases_of_other_names_stay_apart_in_a_program_that_loads_the_library_as_
     source.write_text(f"#include <dlfcn.h>\nint main(int count, char **words) {{ {call}; return count - 3; }}\n")
     run("cc", source, "-o", tmp_path / "host", "-ldl")
     plugin = build("cc", PROGRAMS / "plugin.c", options=("-shared", "-fPIC"))
-    script = 'cd "$0"; cp "$1" $COSCATTER_RANK.so; COSCATTER_JOB=case$COSCATTER_RANK ./host ./$COSCATTER_RANK.so input'
+    script = 'cd "$0"; cp "$1" $COSCATTER_RANK.so; COSCATTER_WORLD=case$COSCATTER_RANK ./host ./$COSCATTER_RANK.so input'
     said = launch(2, "env", "COSCATTER_JOIN_TIMEOUT=3s", "sh", "-c", script, tmp_path, plugin)
     assert said.count("refused") == 2
 
@@ -114,7 +114,7 @@ def threadless():
 
 
 def test_a_bare_close_with_no_thread_to_spare_is_noted_for_the_scripts_next_case():
-    script = ["sh", "-c", '"$0" close && COSCATTER_WORLD=next "$0" close', threadless()]
+    script = ["sh", "-c", 'COSCATTER_WORLD=first "$0" close && COSCATTER_WORLD=next "$0" close', threadless()]
     assert launch(2, "env", "COSCATTER_DURABILITY=bare", "COSCATTER_JOIN_TIMEOUT=60s", *script).count("passed") == 4
 
 

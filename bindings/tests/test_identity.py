@@ -1,10 +1,11 @@
 """A process that can't show which world or store is its own is refused, in each language."""
 
+import re
 import subprocess
 import sys
 
 import pytest
-from tools import DEPOSIT, Mpi, build, launch, leave_out, need, run
+from tools import DEPOSIT, Mpi, build, job_in, launch, leave_out, need, run
 
 # Each rank adds its case's value in each of two steps. It resumes from the last commit.
 COUNTER = """if True:
@@ -74,7 +75,7 @@ def test_two_halves_of_a_communicator_do_not_share_a_store(open_mpi, tmp_path):
         MPI.COMM_WORLD.Barrier()
     """
     output = open_mpi.run(4, sys.executable, "-c", script)
-    assert "case 1 has 4" in output and "case 10" not in output and output.count("belongs to the world") == 2
+    assert "case 1 has 4" in output and "case 10" not in output and output.count("belongs to the job") == 2
 
 
 def test_a_communicators_world_does_not_resume_the_crashed_case_before_it(open_mpi):
@@ -99,21 +100,81 @@ def test_a_subprocess_of_a_rank_that_has_joined_is_alone_without_the_launchers_v
     assert launch(2, sys.executable, "-c", script).count("size 1") == 2
 
 
-@pytest.mark.parametrize("path", ["/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"])
-def test_programs_that_come_by_a_descriptor_do_not_resume_each_other(tmp_path, path):
-    (tmp_path / "code").write_text(f"{COUNTER}\n    count(coscatter.join(store={str(tmp_path)!r}), 1)")
-    start = "sh", "-c", f'"$0" {path} <{tmp_path}/code', sys.executable
-    run(*start)
-    assert "COSCATTER_JOB=unnamed" in run(*start, succeeds=False)
-
-
-def test_a_program_without_a_name_takes_no_stores_when_the_machines_have_changed_places(tmp_path):
+def test_a_start_without_the_id_takes_no_stores_when_the_machines_have_changed_places(tmp_path):
     (tmp_path / "code").write_text(f"{COUNTER}\n    with coscatter.join() as world: count(world, 1)")
     script = f'export COSCATTER_STORE={tmp_path}/$((COSCATTER_RANK ^ $1)); exec "$0" - <{tmp_path}/code'
     start = "coscatter", "run", "-n2", "--hosts=2", "--", "sh", "-c", script, sys.executable
     run(*start, 0)
-    assert "COSCATTER_JOB=unnamed" in run(*start, 1, succeeds=False)
-    assert "from round 2" in run("env", "COSCATTER_JOB=unnamed", *start, 1)
+    cure = f"COSCATTER_JOB={job_in(tmp_path / '0')}"
+    assert cure in run(*start, 1, succeeds=False)
+    assert "from round 2" in run("env", cure, *start, 1)
+
+
+def test_a_communicator_resumes_with_the_id_that_its_world_gave_though_only_one_rank_has_it(
+    open_mpi, tmp_path
+):
+    script = f"""{COUNTER}
+    import sys
+    from mpi4py import MPI
+    job = sys.argv[2] if sys.argv[2:] and MPI.COMM_WORLD.rank == 1 else None
+    with coscatter.join(MPI.COMM_WORLD, store={str(tmp_path)!r}, job=job) as world:
+        count(world, 1, int(sys.argv[1]))
+        os.write(1, f"job {{world.job}}\\n".encode())
+    """
+    [job] = set(re.findall(r"job (\w+)", open_mpi.run(2, sys.executable, "-c", script, 1)))
+    refused = run(open_mpi.launcher, "-n", 2, sys.executable, "-c", script, 3, succeeds=False)
+    assert f"set COSCATTER_JOB={job}." in refused
+    said = open_mpi.run(2, sys.executable, "-c", script, 3, job)
+    assert "from round 1" in said and "case 1 has 6" in said
+
+
+SOURCES = {
+    "id.c": """
+        #include <coscatter.h>
+        #include <stdio.h>
+        int main(void) {
+            char made[17], own[17];
+            coscatter_config *config;
+            coscatter_world *world;
+            if (!coscatter_new_job(NULL, made, 16) || coscatter_new_job(NULL, own, 17)) return 1;
+            if (coscatter_new_job("results", made, 17) || coscatter_config_new(&config)) return 2;
+            if (coscatter_config_set(config, "COSCATTER_JOB", made) || coscatter_join(config, &world)) return 3;
+            if (coscatter_job(world, own, 17, NULL) || coscatter_close(world)) return 4;
+            printf("%s %s\\n", made, own);
+            return !coscatter_new_job("results", made, 17);
+        }""",
+    "id.f90": """
+        use coscatter
+        type(coscatter_config) :: config
+        type(coscatter_world) :: world
+        character(:), allocatable :: made, own
+        integer :: stat
+        call coscatter_new_job(own)
+        call coscatter_new_job(made, 'results')
+        call coscatter_config_set(config, 'COSCATTER_JOB', made)
+        call coscatter_join(world, config)
+        call coscatter_job(world, own)
+        call coscatter_close(world)
+        print '(a, 1x, a)', made, own
+        call coscatter_new_job(made, 'results', stat)
+        if (stat == COSCATTER_OK) error stop
+        end""",
+    "id.py": """if True:
+        import coscatter, pytest
+        made = coscatter.new_job("results")
+        with coscatter.join(job=made) as world:
+            print(made, world.job)
+        with pytest.raises(coscatter.Error, match=made):
+            coscatter.new_job("results")""",
+}
+
+
+@pytest.mark.parametrize("name, compiler", [("id.c", "cc"), ("id.f90", "gfortran"), ("id.py", None)])
+def test_a_program_makes_a_job_once_and_its_world_has_that_id(tmp_path, name, compiler):
+    (source := tmp_path / name).write_text(SOURCES[name])
+    program = [build(compiler, source)] if compiler else [sys.executable, source]
+    said = run("env", f"--chdir={tmp_path}", "COSCATTER_STORE=results", *program)
+    assert said.split() == [job_in(tmp_path / "results")] * 2
 
 
 def test_the_copies_that_srun_broadcasts_join_each_other(tmp_path):
@@ -123,11 +184,12 @@ def test_the_copies_that_srun_broadcasts_join_each_other(tmp_path):
 
 def test_ranks_that_multiprocessing_spawns_join_each_other(tmp_path):
     (tmp_path / "spawner.py").write_text("""if True:
-        import coscatter, multiprocessing, sys
-        def work(rank):
-            coscatter.join(rank=rank, size=2, join_timeout="60s").close()
+        import coscatter, multiprocessing, os, sys
+        def work(rank, job):
+            coscatter.join(rank=rank, size=2, job=job, world="main", join_timeout="60s").close()
         if __name__ == "__main__":
-            ranks = [multiprocessing.get_context("spawn").Process(target=work, args=[rank]) for rank in (0, 1)]
+            job = coscatter.new_job(os.environ["COSCATTER_STORE"])
+            ranks = [multiprocessing.get_context("spawn").Process(target=work, args=[rank, job]) for rank in (0, 1)]
             [rank.start() for rank in ranks]
             sys.exit(any([rank.join() or rank.exitcode for rank in ranks]))
     """)

@@ -2,12 +2,11 @@
 
 import os
 import re
-import shutil
 import subprocess
 import sys
 
 import pytest
-from tools import DEPOSIT, PROGRAMS, ROOT, Mpi, build, digests, exact_digest, leave_out, need, run
+from tools import DEPOSIT, PROGRAMS, ROOT, Mpi, build, digests, exact_digest, job_in, leave_out, need, run
 
 SLURM = ROOT / "examples/slurm"
 
@@ -56,7 +55,7 @@ def test_two_jobs_of_one_user_do_not_meet(mpi):
 
 
 def test_mpirun_ends_the_job_when_a_rank_dies_and_the_store_keeps_what_committed(mpi, tmp_path):
-    program = ["env", f"COSCATTER_STORE={tmp_path}", build("cc", PROGRAMS / "contract.c")]
+    program = ["env", f"COSCATTER_STORE={tmp_path}", f"COSCATTER_JOB={job_in(tmp_path)}", build("cc", PROGRAMS / "contract.c")]
     assert "passed" not in run(mpi.launcher, "-n", 3, *program, "a_killed_rank_resumes", succeeds=False)
     assert mpi.run(3, *program, "what_committed_before_the_kill_can_be_opened").count("passed") == 3
 
@@ -85,7 +84,7 @@ def test_two_torchruns_of_one_user_do_not_meet():
 
 def test_torchrun_restarts_all_ranks_and_the_store_keeps_what_committed(tmp_path):
     cases = "a_killed_rank_resumes", "what_committed_before_the_kill_can_be_opened"
-    script = f'shift $TORCHELASTIC_RESTART_COUNT; COSCATTER_STORE={tmp_path} exec "$0" $1'
+    script = f'shift $TORCHELASTIC_RESTART_COUNT; COSCATTER_JOB={job_in(tmp_path)} COSCATTER_STORE={tmp_path} exec "$0" $1'
     launcher = torchrun("--nproc_per_node=3", "--max_restarts=1")
     output = on_own_loopback(*launcher, "sh", "-c", script, build("cc", PROGRAMS / "contract.c"), *cases)
     assert output.count("passed") == 3
@@ -162,27 +161,9 @@ def test_the_batch_script_runs_tidewater_to_the_same_bits_as_one_process(program
 
 @pytest.mark.parametrize("when", ["before", "after"])
 def test_what_a_program_prints_to_a_closed_output_does_not_reach_its_store(tmp_path, when):
-    program = ["env", f"COSCATTER_STORE={tmp_path}", build("cc", PROGRAMS / "closed_streams.c")]
+    program = ["env", f"COSCATTER_STORE={tmp_path}", f"COSCATTER_JOB={job_in(tmp_path)}", build("cc", PROGRAMS / "closed_streams.c")]
     run(*program, when)
     assert "round 3\n" in run(*program)
-
-
-@pytest.mark.parametrize("name", ["python3", "an-interpreter-that-nobody-knows"])
-def test_scripts_that_call_the_c_library_resume_themselves_and_not_each_other(tmp_path, name):
-    library = run("pkg-config", "--variable=libdir", "coscatter").strip() + "/libcoscatter.so"
-    for script in "tide.py", "wind.py":
-        (tmp_path / script).write_text(f"""if True:
-            from ctypes import *
-            c, world = CDLL({library!r}), c_void_p()
-            c.coscatter_last_error.restype = c_char_p
-            assert c.coscatter_join(None, byref(world)) == 0, c.coscatter_last_error()
-            assert c.coscatter_close(world) == 0
-        """)
-    interpreter = shutil.copy(sys.executable, tmp_path / name)
-    start = "env", f"COSCATTER_STORE={tmp_path}", f"PYTHONHOME={sys.base_prefix}", interpreter
-    run(*start, tmp_path / "tide.py")
-    assert f"COSCATTER_JOB={name}:tide.py" in run(*start, tmp_path / "wind.py", succeeds=False)
-    run(*start, tmp_path / "tide.py")
 
 
 def test_two_mpich_jobs_on_several_machines_get_different_keys():
@@ -205,6 +186,7 @@ def test_two_mpich_jobs_on_several_machines_get_different_keys():
 
 
 def test_a_script_under_mpirun_runs_cases_that_have_names_and_is_refused_one_that_has_not(mpi):
-    script = '"$0" && COSCATTER_WORLD=second "$0" && "$0"; true'
+    script = 'for name in first second "" second; do COSCATTER_WORLD=$name "$0"; done; true'
     output = run(mpi.launcher, "-n", 2, "sh", "-c", script, deposit())
-    assert (digests(output), output.count("has used this world's name")) == ([exact_digest()] * 2, 2)
+    refusals = [output.count(it) for it in ("COSCATTER_WORLD=main", "has used this world's name")]
+    assert (digests(output), refusals) == ([exact_digest()] * 2, [2, 2])

@@ -86,6 +86,7 @@ def test_a_spare_ends_with_its_job_though_the_next_has_the_same_seeds_and_key(jo
     job.finish()
     job.events()
     job.seen.clear()
+    del job.environment["COSCATTER_JOB"]
     job.start([1] * 3, store="next-{}")
     job.kill("m2")
     job.signal("s0", signal.SIGCONT)

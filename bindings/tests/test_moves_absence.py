@@ -26,6 +26,8 @@ def job(tmp_path):
 
 
 def test_a_rank_that_waits_for_nobody_may_outlive_the_others(job):
+    job.store = "{}"
+    job.new_job()
     for node in range(3):
         options = ["-n1", "--nodes=3", f"--node={node}", f"--store=m{node}", "--max-absence=1s"]
         job.spawn(f"m{node}", "coscatter", "run", *options, "--", sys.executable, "-c", OUTLIVER)

@@ -77,58 +77,42 @@ def test_no_job_begins_beside_spares_whose_program_is_still_loading(
     reinstall(job)
     last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
     launch(*FIRST)
-    job.wait(lambda: job.events("step")[seen:] or "with commits" in job.said("m0"), "a verdict")
+    job.wait(lambda: job.events("step")[seen:] or "only once" in job.said("m0"), "a verdict")
     for hold in holds:
         hold.unlink()
     assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["round"] > last
     job.finish()
 
 
-class StoppedByLastCaseError(Exception):
-    pass
-
-
-NAMELESS = pytest.mark.xfail(
-    strict=True,
-    raises=StoppedByLastCaseError,
-    reason="known issue: the spares can't say whose commits they have",
-)
-
-
-@pytest.mark.parametrize(
-    ("restarted", "last"), [("ranks", "a"), ("launchers", "a"), pytest.param("ranks", None, marks=NAMELESS)]
-)
-def test_a_case_begins_beside_spares_that_have_commits_of_another_world(
-    job: Machines, launch: Callable[..., None], restarted: str, last: str | None
+@pytest.mark.parametrize("restarted", ["ranks", "launchers"])
+def test_a_case_begins_beside_spares_that_have_commits_of_another_job(
+    job: Machines, launch: Callable[..., None], restarted: str
 ) -> None:
-    if last:
-        job.environment["COSCATTER_WORLD"] = last
     restart_spares_slowly(job, launch, restarted)
-    job.environment["COSCATTER_WORLD"], job.store = "b", "{}-b"
+    job.store = "{}-b"
+    job.new_job()
     seen = len(job.events("step"))
     # Some ranks are at the seeds for long enough to hear the spares.
     launch("m0", "m1")
     job.wait(lambda: len(job.events("start", host="m1")) == 4, "the ranks start")
     time.sleep(2)
     launch("m2")
-    job.wait(lambda: job.events("step")[seen:] or "with commits" in job.said("m0"), "a verdict")
-    if "with commits" in job.said("m0"):
-        raise StoppedByLastCaseError
+    job.wait(lambda: job.events("step")[seen:] or "only once" in job.said("m0"), "a verdict")
     assert sorted(set(job.events("step")[seen]["hosts"])) == FIRST
 
 
 def test_spares_outlast_an_earlier_case_at_their_seeds_and_resume_their_own(
     job: Machines, launch: Callable[..., None]
 ) -> None:
-    job.environment["COSCATTER_WORLD"] = "b"
     replace_hosts(job, launch, 3)
     job.kill(*SPARES)
     reinstall(job)
     last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
-    job.environment["COSCATTER_WORLD"], job.store = "a", "{}-a"
+    own, job.store = job.environment["COSCATTER_JOB"], "{}-a"
+    job.new_job()
     launch(*FIRST)
     job.wait(lambda: job.events("step")[seen:], "the earlier case begins")
-    job.environment["COSCATTER_WORLD"], job.store = "b", "{}"
+    job.environment["COSCATTER_JOB"], job.store = own, "{}"
     holds, starts = [job.touch(f"hold-{it}") for it in SPARES], len(job.events("start"))
     launch(*SPARES)
     job.wait(
@@ -150,10 +134,13 @@ def test_an_absorber_keeps_its_note_from_a_job_that_began_from_nothing(job: Mach
     hosts = job.goes_on()
     job.kill("m0", "m1")
     last, fresh = max(it["round"] for it in job.events("step")), ["n0", "n1", "n2"]
+    own = job.environment["COSCATTER_JOB"]
+    job.new_job("n0")
     for node, name in enumerate(fresh):
         job.launch(name, f"--first-rank={2 * node}")
         job.wait(job.has_seed, "the first machine has the seed")
     job.wait(lambda: job.events("step", host="n1"), "a new job begins")
+    job.environment["COSCATTER_JOB"] = own
     job.boot(1)
     assert job.code("m1") == 1
     job.kill(*fresh)
@@ -162,3 +149,15 @@ def test_an_absorber_keeps_its_note_from_a_job_that_began_from_nothing(job: Mach
     job.boot(1)
     step = job.wait(lambda: job.events("step")[seen:], "a step")[0]
     assert step["round"] > last and step["hosts"] == hosts
+
+
+def test_the_first_hosts_do_not_begin_again_on_empty_disks_while_the_jobs_own_are_down(
+    job: Machines, launch: Callable[..., None]
+) -> None:
+    replace_hosts(job, launch, 3)
+    job.kill(*SPARES)
+    reinstall(job)
+    seen, job.environment["COSCATTER_JOIN_TIMEOUT"] = len(job.events("step")), "20s"
+    launch(*FIRST)
+    assert [job.code(name) for name in FIRST] == [1] * 3 and "only once" in job.said("m0")
+    assert not job.events("step")[seen:]

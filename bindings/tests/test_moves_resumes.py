@@ -219,15 +219,14 @@ def test_an_empty_disk_and_a_new_spare_reach_a_job_that_has_left_its_seed(job, s
     job.finish()
 
 
-def test_a_spare_with_other_seeds_is_told_so_and_gets_no_ranks(job):
+def test_a_spare_of_another_job_is_told_so_and_gets_no_drained_ranks(job):
     job.start([2] * 3)
-    seed = job.environment["COSCATTER_SEEDS"]
-    job.launch("s0", "--spare", f"--seeds={seed},{seed.split(':')[0]}:8199")
-    job.wait(lambda: job.said("s0"), "the spare has an answer")
-    job.hear("s0", "has other --seeds")
+    job.launch("s0", "--spare", "--job=another")
+    job.hear("s0", "of another job")
     drain = job.drain("m2")
     job.hear(drain, "waiting for a spare")
-    job.spare("s1")
+    seed = job.environment["COSCATTER_SEEDS"]
+    job.spare("s1", f"--seeds={seed},{seed.split(':')[0]}:8199")
     assert job.code(drain) == 0 and job.events("start", host="s0") == []
     job.finish()
 

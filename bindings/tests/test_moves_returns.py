@@ -193,14 +193,16 @@ def test_a_spare_serves_no_job_that_lacks_the_commits_in_its_store(
     job.kill(*SPARES)
     reinstall(job)
     last, seen = max(it["round"] for it in job.events("step")), len(job.events("step"))
+    own = job.environment.pop("COSCATTER_JOB")
     launch(*FIRST)
     job.wait(lambda: job.events("step")[seen:], "a new job begins")
     launch(*SPARES)
     for name in SPARES:
         job.wait(lambda it=name: job.said(it), "the spare has an answer")
         assert "has met the job" not in job.said(name)
-        assert job.code(name) == 1 and "has commits that the job at its seeds lacks" in job.said(name)
+        assert job.code(name) == 1 and f"--job {own}" in job.said(name)
     job.kill(*FIRST)
+    job.environment["COSCATTER_JOB"] = own
     seen = len(job.events("step"))
     launch(*SPARES)
     assert job.wait(lambda: job.events("step")[seen:], "a step")[0]["round"] > last

@@ -18,15 +18,7 @@ def across_a_power_loss(folder, before, after):
     need("mkfs.ext4", "unshare")
     if os.geteuid() != 0:
         leave_out("needs root")
-    launch(
-        3,
-        "env",
-        "COSCATTER_JOB=steps",
-        sys.executable,
-        "-c",
-        TWO_STEPS,
-        options=("--store", folder / "results"),
-    )
+    launch(3, sys.executable, "-c", TWO_STEPS, options=("--store", folder / "results"))
     script = f"""
         truncate --size=64M image
         mkfs.ext4 -q image

@@ -81,7 +81,7 @@ def test_ctrl_c_ends_a_join_that_waits_for_a_missing_rank():
         import coscatter, signal
         signal.signal(signal.SIGALRM, signal.default_int_handler)
         signal.alarm(1)
-        coscatter.join(rank=0, size=2, key="secret", seeds="127.0.0.1:19999", durability="bare")
+        coscatter.join(rank=0, size=2, job="any", key="secret", seeds="127.0.0.1:19999", durability="bare")
     """
     assert "KeyboardInterrupt" in run(sys.executable, "-c", script, succeeds=False)
 
@@ -104,64 +104,19 @@ def test_a_setting_of_none_is_not_taken_for_a_name(tmp_path, monkeypatch):
     assert not list(tmp_path.iterdir())
 
 
-def test_a_store_belongs_to_the_script_and_not_to_the_interpreter(tmp_path):
+def test_a_store_belongs_to_its_job_and_any_script_resumes_it_with_the_id(tmp_path):
     first, second = tmp_path / "first.py", tmp_path / "second.py"
     for script in first, second:
         script.write_text(f"""if True:
             import coscatter
             with coscatter.join(store={str(tmp_path)!r}) as world:
                 world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1])
+                print(world.job)
         """)
-    assert "resuming" not in run(sys.executable, first)
-    assert "COSCATTER_JOB=first.py" in run(sys.executable, second, succeeds=False)
-    assert "from round 1" in run("env", "COSCATTER_JOB=first.py", sys.executable, second)
-
-
-def one_round(store):
-    return f"""if True:
-        import coscatter
-        with coscatter.join(store={str(store)!r}) as world:
-            world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1])
-    """
-
-
-@pytest.mark.parametrize(
-    "file, command",
-    [
-        ("code", 'cd {}; "$0" -c "$(cat code)"'),
-        ("code", 'cd {}; "$0" -uc"$(cat code)"'),
-        ("main.py", '"$0" -m {}.main'),
-        ("__main__.py", '"$0" -m {}'),
-        ("__init__.py", 'touch {0}/__main__.py; "$0" -m {0}'),
-        ("__main__.py", 'cd {}; "$0" .'),
-        ("__main__.py", 'cd {}; "$0" __main__.py'),
-    ],
-)
-def test_programs_that_are_no_script_resume_themselves_and_not_each_other(tmp_path, monkeypatch, file, command):
-    monkeypatch.chdir(tmp_path)
-    for program in "first", "second":
-        (tmp_path / program).mkdir()
-        (tmp_path / program / file).write_text(f"{one_round(tmp_path)}# {program}")
-    start = lambda program, option: ("sh", "-c", f"{command.format(program)} {option}", sys.executable)
-    assert "resuming" not in run(*start("first", "--steps 1"))
-    assert "belongs to the job" in run(*start("second", "--steps 1"), succeeds=False)
-    assert "from round 1" in run(*start("first", "--steps 2"))
-
-
-@pytest.mark.parametrize("command", ['"$0" <code', '"$0" - <code', '"$0" kernel.py'])
-def test_a_program_from_standard_input_or_a_notebook_resumes_only_when_told_to(tmp_path, monkeypatch, command):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "code").write_text(one_round(tmp_path))
-    # What IPython does before it runs a cell.
-    (tmp_path / "kernel.py").write_text("""if True:
-        import builtins, sys, types
-        builtins.__IPYTHON__, sys.modules["__main__"] = True, types.ModuleType("__main__")
-        exec(open("code").read(), vars(sys.modules["__main__"]))
-    """)
-    start = "sh", "-c", command, sys.executable
-    assert "resuming" not in run(*start)
-    assert "COSCATTER_JOB=unnamed" in run(*start, succeeds=False)
-    assert "from round 1" in run("env", "COSCATTER_JOB=unnamed", *start)
+    [job] = run(sys.executable, first).split()
+    for script in first, second:
+        assert f"set COSCATTER_JOB={job}." in run(sys.executable, script, succeeds=False)
+    assert "from round 1" in run("env", f"COSCATTER_JOB={job}", sys.executable, second)
 
 
 def test_the_stubs_match_the_module_and_the_example():
@@ -189,8 +144,9 @@ def test_a_refusal_is_a_round_whatever_its_reason():
 def test_a_store_may_be_any_path_and_one_that_is_no_text_is_refused(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     folder = type("Folder", (), dict(__fspath__=lambda _: "store"))
+    job = coscatter.new_job(folder())
     for rounds, store in enumerate([folder(), folder(), b"store", "store"], 1):
-        with coscatter.join(store=store) as world:
+        with coscatter.join(store=store, job=job) as world:
             assert world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1]).round >= rounds
         assert [it.name for it in tmp_path.iterdir()] == ["store"]
     with pytest.raises(coscatter.UsageError, match="store cannot be read as text"):

@@ -139,14 +139,11 @@ def test_no_signal_is_lost_while_a_name_is_read(alarm, call, nth):
         assert raised == (Name.readings >= nth)
 
 
-@pytest.mark.parametrize("place", ["a setting", "the job's name"])
-def test_no_signal_is_lost_while_a_join_reads_its_settings(alarm, place, monkeypatch, tmp_path):
+def test_no_signal_is_lost_while_a_join_reads_its_settings(alarm, monkeypatch, tmp_path):
     monkeypatch.chdir(tmp_path)
-    if place == "the job's name":
-        monkeypatch.setattr("coscatter._job.default_name", alarm)
     slow = type("Slow", (), dict(__str__=lambda _: alarm()))()
     with pytest.raises(OSError, match="time is up"):
-        coscatter.join(store=slow if place == "a setting" else "store").close()
+        coscatter.join(store=slow).close()
     assert list(tmp_path.iterdir()) == []
 
 

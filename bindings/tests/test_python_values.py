@@ -149,7 +149,7 @@ def test_a_join_takes_a_flag_for_resize():
 
 
 def test_a_checkpoint_takes_numpys_integers_as_rounds(tmp_path):
-    with coscatter.join(store=tmp_path / "store", job="rounds") as world:
+    with coscatter.join(store=tmp_path / "store") as world:
         result = world.scatter(ROW, "sum", [0], [1.0])
         world.checkpoint(1, np.array([result.round]), b"state")
         assert [commit.round for commit in world.last_checkpoint().rounds] == [result.round]
@@ -157,7 +157,7 @@ def test_a_checkpoint_takes_numpys_integers_as_rounds(tmp_path):
 
 def test_a_restore_into_some_fields_leaves_the_others_alone(tmp_path):
     particles = np.array([(1, 2, 3)] * 2, [("x", "f8"), ("mass", "f8"), ("v", "f8")])
-    with coscatter.join(store=tmp_path / "store", job="fields") as world:
+    with coscatter.join(store=tmp_path / "store") as world:
         world.checkpoint(1, [], particles[["x", "v"]])
         particles[:] = 0, 7, 0
         world.restore(world.last_checkpoint(), out=particles[["x", "v"]])

@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 import pytest
-from tools import HANG_SECONDS, PROGRAMS, build, digests, launch, need, run
+from tools import HANG_SECONDS, PROGRAMS, build, digests, job_in, launch, need, run
 
 
 @pytest.mark.parametrize(
@@ -16,7 +16,11 @@ from tools import HANG_SECONDS, PROGRAMS, build, digests, launch, need, run
 def test_a_program_finds_its_checkpoint_and_its_field_on_any_number_of_ranks(tmp_path, compiler, source):
     program = [build(compiler, PROGRAMS / source)] if compiler else [sys.executable, PROGRAMS / source]
     for step, ranks in enumerate([4, 2, 7, 1]):
-        output = launch(ranks, *program, options=[*["--resize"] * (step > 0), "--store", tmp_path])
+        output = launch(
+            ranks,
+            *program,
+            options=[*["--resize"] * (step > 0), "--store", tmp_path, "--job", job_in(tmp_path)],
+        )
         assert output.count(f"after step {step}\n") == ranks
 
 
@@ -27,15 +31,17 @@ def test_tidewater_goes_from_64_ranks_to_56_to_40_to_72_on_shuffled_hosts_and_lo
     storm = [programs / "tidewater", "--width=160", "--particles=50000", "--steps=20", "--checkpoint-every=1"]
     [undisturbed] = digests(run(*storm))
     run("cc", "-shared", "-fPIC", PROGRAMS / "dies_in_adoption.c", "-o", tmp_path / "dies.so")
-    dice, reached = random.Random(0), 0
+    dice, reached, made = random.Random(0), 0, []
 
     def on(hosts, preload=""):
         """Shuffles them. Each has eight ranks, and a folder that only they see."""
         dice.shuffle(hosts)
+        if not reached:
+            made.append(job_in(tmp_path / hosts[0]))
         script = f"""hosts=({" ".join(hosts)})
             export COSCATTER_HOST=${{hosts[OMPI_COMM_WORLD_RANK / 8]}} LD_PRELOAD={preload}
             export COSCATTER_STORE={tmp_path}/$COSCATTER_HOST COSCATTER_BUDGET=24MiB
-            export COSCATTER_RESIZE={"yes" if reached else "no"}
+            export COSCATTER_JOB={made[0]} COSCATTER_RESIZE={"yes" if reached else "no"}
             COSCATTER_TIMEOUT=60s COSCATTER_DEADLINE={HANG_SECONDS}s exec "$@" """
         mpirun = ["mpirun.openmpi", "--mca", "odls_base_sigkill_timeout", "0", "-n", str(8 * len(hosts))]
         return [*mpirun, "bash", "-c", script, "-", *map(os.fspath, storm)]
@@ -70,7 +76,7 @@ def test_a_job_that_has_grown_does_not_load_a_block_for_each_read(tmp_path):
     program = """
 import coscatter, numpy as np
 def bytes_read(): return int(open("/proc/self/io").readline().split()[1])
-with coscatter.join(job="grows") as world:
+with coscatter.join() as world:
     layout = coscatter.Layout.blocks(300_000, 3)
     if world.size == 3:
         for _ in range(2):
@@ -83,6 +89,8 @@ with coscatter.join(job="grows") as world:
         world.allreduce("sum", 1)
         if world.rank == 0:
             print("loaded", bytes_read() - before)"""
-    launch(3, sys.executable, "-c", program, options=("--store", tmp_path))
-    said = launch(4, sys.executable, "-c", program, options=("--store", tmp_path, "--resize"))
+    launch(3, sys.executable, "-c", program, options=("--store", tmp_path, "--job", job_in(tmp_path)))
+    said = launch(
+        4, sys.executable, "-c", program, options=("--store", tmp_path, "--job", job_in(tmp_path), "--resize")
+    )
     assert int(re.search(r"loaded (\d+)", said)[1]) < 4_000_000

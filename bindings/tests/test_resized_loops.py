@@ -4,12 +4,12 @@ import sys
 
 import pytest
 from machines import Machines
-from tools import launch, run
+from tools import job_in, launch, run
 
 CASE = """
 import os, sys, coscatter
 store, case, end = sys.argv[1:]
-world = coscatter.join(job="loop", world=case, store=f"{store}/{case}")
+world = coscatter.join(world=case, store=f"{store}/{case}")
 world.scatter(coscatter.Layout.blocks(1, world.size), "sum", [0], [1.0])
 print(f"case {case} keeps {len(world.kept())}", flush=True)
 if end == "close":
@@ -22,7 +22,9 @@ def test_a_launch_of_one_rank_begins_a_new_case_only_without_the_setting(mpi, tm
         script = (
             f'for case in {cases}; do COSCATTER_RESIZE={resize} "$0" -c "$1" "$2" $case {end}; done; true'
         )
-        return mpi.run(1, "sh", "-c", script, sys.executable, CASE, tmp_path)
+        return mpi.run(
+            1, "env", f"COSCATTER_JOB={job_in(tmp_path)}", "sh", "-c", script, sys.executable, CASE, tmp_path
+        )
 
     loop("a", "crash", "no")
     said = loop("a b", "close", "yes")
@@ -45,6 +47,7 @@ def test_of_two_open_worlds_the_second_does_not_begin_afresh(tmp_path):
         "run",
         "-n2",
         "--resize",
+        f"--job={job_in(tmp_path)}",
         "--store",
         tmp_path,
         sys.executable,

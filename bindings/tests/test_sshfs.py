@@ -18,7 +18,7 @@ RESUMES = """
 cd "$0" && mkdir disk mounted && mount -t tmpfs -o size=32m,mode=700 none disk
 echo exec /usr/lib/openssh/sftp-server > server
 sshfs -o "ssh_command=sh $PWD/server" "localhost:$PWD/disk" mounted
-export COSCATTER_BUDGET=16MiB
+export COSCATTER_BUDGET=16MiB COSCATTER_JOB=$(coscatter new mounted/store)
 while ((SECONDS < 25)); do
     coscatter run -n 8 --hosts 4 --store mounted/store -- "$@" > log 2>&1 || { cat log; exit; }
 done

@@ -62,6 +62,12 @@ def launch(ranks, *command, options=()):
     return run("coscatter", "run", "-n", ranks, "--hosts", min(ranks, 3), *options, "--", *command)
 
 
+def job_in(store):
+    """As a batch script does it: the id of the job that was made in `store`, or else of a new one."""
+    made = Path(store) / "job-id"
+    return (made.read_text() if made.exists() else run("coscatter", "new", store)).strip()
+
+
 @functools.cache
 def build(compiler, source, *packages, options=()):
     """Compiles one file as the documents say to, and with warnings as errors."""

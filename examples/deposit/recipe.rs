@@ -36,6 +36,7 @@ fn wait_until(mut is_so: impl FnMut() -> bool) {
 
 /// Three processes, each of which runs the test that started it, as a rank.
 struct Job {
+    id: String,
     seeds: String,
     folder: TempDir,
     ranks: Vec<Child>,
@@ -51,7 +52,9 @@ impl Job {
         // The ports are free now. There are three in case somebody takes one before a rank does.
         let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let seeds = free.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
-        let mut job = Job { seeds, folder: TempDir::new().unwrap(), ranks: Vec::new() };
+        let folder = TempDir::new().unwrap();
+        let id = coscatter::new_job(Some(&folder.path().join("store"))).unwrap();
+        let mut job = Job { id, seeds, folder, ranks: Vec::new() };
         job.ranks = (0..3).map(|rank| job.spawn(rank)).collect();
         wait_until(|| (0..3).all(|rank| job.has(&format!("computing-{rank}"))));
         _ = std::fs::remove_file(job.folder.path().join("retrying-2"));
@@ -64,6 +67,7 @@ impl Job {
             .current_dir(&self.folder)
             .envs([("COSCATTER_SIZE", "3"), ("COSCATTER_TIMEOUT", "3s"), ("COSCATTER_SEEDS", &self.seeds)])
             .env("COSCATTER_RANK", rank.to_string())
+            .env("COSCATTER_JOB", &self.id)
             .env("COSCATTER_KEY", self.folder.path())
             .env("COSCATTER_STORE", self.folder.path().join("store"))
             .spawn()

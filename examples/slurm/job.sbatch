@@ -6,6 +6,8 @@
 #
 # The program must know how to resume, as examples/tidewater does. Results are kept in a temporary folder
 # on each node, unless COSCATTER_STORE names one. If the job ends without closing, those folders stay.
+# A submission is a new job, and needs empty stores. To resume one, submit with the COSCATTER_JOB that it has printed.
+# A job with a COSCATTER_STORE resumes by itself when it is requeued, by the file slurm-JOB.id in its working folder.
 # Restore stores that you copy from one allocation to the next, once on each node that has some:
 #
 #     coscatter store restore FOLDER --as $SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}
@@ -27,6 +29,19 @@ fi
 # Three nodes are seeds, so that a restarted rank finds one. The job's number keeps the port apart from others'.
 port=$((20000 + SLURM_JOB_ID % 10000))
 seeds=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n "1,3s/\$/:$port/p" | paste -sd,)
+
+# The permit to begin must lie on the node of rank 0, where this script need not run.
+note=slurm-$SLURM_JOB_ID.id
+if [ -z "${COSCATTER_JOB:-}" ] && [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ] && [ -s "$note" ]; then
+    COSCATTER_JOB=$(cat "$note")
+elif [ -z "${COSCATTER_JOB:-}" ]; then
+    rm -f "$note"
+    COSCATTER_JOB=$(srun --export=ALL --nodes=1 --ntasks=1 --ntasks-per-node=1 --nodelist="${seeds%%:*}" \
+        coscatter new ${COSCATTER_STORE:+"$COSCATTER_STORE"} </dev/null)
+    [ -z "${COSCATTER_STORE:-}" ] || { echo "$COSCATTER_JOB" >"$note" && sync "$note"; }
+fi
+export COSCATTER_JOB
+echo "COSCATTER_JOB=$COSCATTER_JOB" >&2
 
 # Slurm carries the environment to the nodes, so the key needs no file, and is on no command line.
 COSCATTER_KEY=$(head -c 32 /dev/urandom | base64)

@@ -30,9 +30,9 @@ TIMEOUT, PATIENCE = 3, 180
 class Launch:
     """A launcher on each of some machines."""
 
-    def __init__(self, name: str, machines: list[Machine], spares: list[Machine]) -> None:
+    def __init__(self, name: str, machines: list[Machine], spares: list[Machine], job: str) -> None:
         self.path = Path(f"{name}.log")
-        self.options = ["-n", str(RANKS), "--nodes", str(len(machines)), "--no-labels"]
+        self.options = ["--job", job, "-n", str(RANKS), "--nodes", str(len(machines)), "--no-labels"]
         self.options += ["--resize"] if name != "first" else []
         self.options += ["--seeds", ",".join(f"{it.address}:7000" for it in machines)]
         self.launchers = {it: self.start(it, f"--node={node}") for node, it in enumerate(machines)}
@@ -95,7 +95,8 @@ def play(partition: int) -> str:
     cut_off = {host for host in range(HOSTS) if partition >> host & 1} | {HOSTS}
     sides = dice.sample([cut_off, set(range(HOSTS + 2)) - cut_off], 2)
 
-    first = Launch("first", machines[:HOSTS], machines[HOSTS:])
+    job = subprocess.check_output(["../coscatter", "new", SCRATCH / machines[0].address], text=True).strip()
+    first = Launch("first", machines[:HOSTS], machines[HOSTS:], job)
     wait(lambda: first.last_step() > 0, "the first steps")
     others = [", ".join(machines[it].address for it in side) for side in sides[::-1]]
     rules = [
@@ -110,7 +111,7 @@ def play(partition: int) -> str:
     for name, side in zip(["one-side", "other-side"], sides, strict=True):
         ours = dice.sample([machines[it] for it in sorted(side)], len(side))
         first.kill(ours)
-        reached, launch = first.last_step(), Launch(name, ours, [])
+        reached, launch = first.last_step(), Launch(name, ours, [], job)
         if launch.codes(ours) == {0}:
             launch.check_end(reached, digest)
             went_on.append(sorted(side))
@@ -122,7 +123,7 @@ def play(partition: int) -> str:
     for lift in heal:
         lift()
     dice.shuffle(machines)
-    last = Launch("together", machines, [])
+    last = Launch("together", machines, [], job)
     assert last.codes(machines) == {0}, "the machines could not resume together"
     last.check_end(STEPS if went_on else first.last_step(), digest)
     return f"{went_on[0] if went_on else 'no side'} went on"

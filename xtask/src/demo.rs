@@ -35,6 +35,7 @@ fn flood(sh: &Shell, built: &Path, picture: &Path, recording: &Path) -> Result<(
     let (folder, hosts) = (tempfile::tempdir()?, HOSTS.to_string());
     let key = folder.path().join("key");
     cmd!(sh, "{built}/coscatter key {key}").quiet().ignore_stdout().run()?;
+    let job = cmd!(sh, "{built}/coscatter new").arg(folder.path().join("host0")).quiet().read()?;
     // The ports are free now. There are three in case somebody takes one before a rank does.
     let free = (0..3).map(|_| Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string()));
     let seeds = free.collect::<Result<Vec<_>>>()?.join(",");
@@ -43,7 +44,7 @@ fn flood(sh: &Shell, built: &Path, picture: &Path, recording: &Path) -> Result<(
         let launcher = cmd!(
             sh,
             "{built}/coscatter run -n 1 --nodes {hosts} {place} --seeds {seeds} --key-file {key} --store {store}
-             --no-labels -- {built}/tidewater --picture {picture}"
+             --job {job} --no-labels -- {built}/tidewater --picture {picture}"
         );
         let mut command =
             Command::from(launcher.env("COSCATTER_HOST", name).env("COSCATTER_RECORD", recording));

@@ -973,6 +973,18 @@ coscatter_status coscatter_host_name(const struct coscatter_world *world,
                                      size_t capacity,
                                      size_t *length);
 
+// Gives the job's id, which resumes it as COSCATTER_JOB. `text`, `capacity` and `length` are as in coscatter_status_json.
+coscatter_status coscatter_job(const struct coscatter_world *world,
+                               char *text,
+                               size_t capacity,
+                               size_t *length);
+
+// Draws the id of a new job, for ranks that no single launcher starts. Give it to each as COSCATTER_JOB. It needs a
+// `capacity` of 17 bytes. A stored job can begin once, with rank 0's store in the folder `store`. That may be NULL for a bare one.
+coscatter_status coscatter_new_job(const char *store,
+                                   char *id,
+                                   size_t capacity);
+
 // Gives, as JSON, what this rank is doing and whom it waits for. The text is cut to `capacity` bytes with
 // its final 0, as by snprintf. `length`, which may be NULL, gets the length of the whole.
 coscatter_status coscatter_status_json(const struct coscatter_world *world,

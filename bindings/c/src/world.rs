@@ -68,6 +68,33 @@ pub unsafe extern "C" fn coscatter_host_name(
     })
 }
 
+/// Gives the job's id, which resumes it as COSCATTER_JOB. `text`, `capacity` and `length` are as in coscatter_status_json.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_job(
+    world: Option<&WorldHandle>,
+    text: *mut c_char,
+    capacity: usize,
+    length: Option<&mut MaybeUninit<usize>>,
+) -> Code {
+    // SAFETY: the caller has `capacity` bytes at `text`.
+    guard(|| unsafe { write_text(given(world, "world")?.0.job(), text, capacity, length) })
+}
+
+/// Draws the id of a new job, for ranks that no single launcher starts. Give it to each as COSCATTER_JOB. It needs a
+/// `capacity` of 17 bytes. A stored job can begin once, with rank 0's store in the folder `store`. That may be NULL for a bare one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_new_job(store: *const c_char, id: *mut c_char, capacity: usize) -> Code {
+    guard(|| {
+        if id.is_null() || capacity < 17 {
+            return Err("id needs room for 17 bytes".to_owned().into());
+        }
+        // SAFETY: it is the caller's C string, used only during this call.
+        let store = (!store.is_null()).then(|| unsafe { args::text(store, "store") }).transpose()?;
+        // SAFETY: the caller has `capacity` bytes at `id`.
+        unsafe { write_text(&coscatter::new_job(store.map(AsRef::as_ref))?, id, capacity, None) }
+    })
+}
+
 /// Gives, as JSON, what this rank is doing and whom it waits for. The text is cut to `capacity` bytes with
 /// its final 0, as by snprintf. `length`, which may be NULL, gets the length of the whole.
 #[unsafe(no_mangle)]

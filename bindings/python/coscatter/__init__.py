@@ -27,7 +27,20 @@ from ._errors import (
     UsageError,
 )
 from ._located import located
-from ._native import Accumulation, Checkpoint, Commit, Halo, Layout, Pattern, Pending, PendingHalo, Scattered, World, join
+from ._native import (
+    Accumulation,
+    Checkpoint,
+    Commit,
+    Halo,
+    Layout,
+    Pattern,
+    Pending,
+    PendingHalo,
+    Scattered,
+    World,
+    join,
+    new_job,
+)
 
 # A free-threaded Python has turned the GIL on for `_native` by now, unless it was told not to.
 if not getattr(sys, "_is_gil_enabled", lambda: True)():
@@ -58,4 +71,5 @@ __all__ = [
     "World",
     "join",
     "located",
+    "new_job",
 ]

@@ -31,6 +31,15 @@ pub(crate) fn join(
     Ok(World::new(waiting::aside(py, || coscatter::World::join(config))?, deadline))
 }
 
+/// Draws the id of a new job, for ranks that no single launcher starts. Give it to each as `join(job=...)`.
+///
+/// A stored job can begin once, with rank 0's store in the folder `store`.
+#[pyfunction]
+#[pyo3(signature = (store = None))]
+pub(crate) fn new_job(py: Python<'_>, store: Option<std::path::PathBuf>) -> PyResult<String> {
+    py.detach(|| coscatter::new_job(store.as_deref())).map_err(raise)
+}
+
 /// The outer error is a signal handler's, and is raised at once. The inner one is told to the ranks of a communicator.
 fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<coscatter::Result<Config>> {
     let unless_signalled = |text: PyResult<String>| match text {
@@ -38,16 +47,6 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
         text => Ok(text),
     };
     let mut config = Config::partly_from_env();
-    if let Ok(config) = &mut config
-        && std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty())
-    {
-        config.set_default_job(unless_signalled(ask_job(py, "default_name"))?.unwrap_or_default());
-    }
-    if let Ok(config) = &mut config
-        && let Ok(command) = unless_signalled(ask_job(py, "inherited_command"))?
-    {
-        config.set_inherited_command(command);
-    }
     for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
         let name = name.str()?.to_string_lossy().into_owned();
         let value = unless_signalled(text(&name, value))?;
@@ -72,10 +71,6 @@ fn text(name: &str, value: Bound<'_, PyAny>) -> PyResult<String> {
         || (value.is_instance_of::<PyBytes>() && !name.eq_ignore_ascii_case("key"));
     let value = if is_path { value.py().import("os")?.call_method1("fsdecode", (value,))? } else { value };
     Ok(value.str()?.to_cow()?.into_owned())
-}
-
-fn ask_job(py: Python<'_>, function: &str) -> PyResult<String> {
-    py.import("coscatter._job")?.call_method0(function)?.extract()
 }
 
 /// MPI is used only here, on the caller's thread, so any threading level will do.

@@ -43,7 +43,7 @@ mod _native {
         accumulation::Accumulation,
         checkpoint::Checkpoint,
         halo::{Halo, PendingHalo},
-        join::join,
+        join::{join, new_job},
         layout::Layout,
         pattern::Pattern,
         pending::Pending,

@@ -40,12 +40,16 @@ pub(crate) struct World {
     /// Whether the job has a history from before this process. See `last_committed` and `open`.
     #[pyo3(get)]
     restarted: bool,
+    /// The job's id. `join(job=...)` or COSCATTER_JOB resumes the job with it.
+    #[pyo3(get)]
+    job: String,
 }
 
 impl World {
     pub fn new(world: coscatter::World, deadline: Option<Duration>) -> World {
-        let (rank, size, restarted) = (world.rank(), world.size(), world.restarted());
-        World { joined: Mutex::new(Some(Arc::new(world))), deadline, rank, size, restarted }
+        let (rank, size, restarted, job) =
+            (world.rank(), world.size(), world.restarted(), world.job().into());
+        World { joined: Mutex::new(Some(Arc::new(world))), deadline, rank, size, restarted, job }
     }
 
     fn joined(&self) -> PyResult<Arc<coscatter::World>> {

@@ -14,10 +14,10 @@ __attribute__((constructor)) static void on_load(void) {
     if (getenv("JOINS_ON_LOAD")) join();
 }
 
-/* The launcher's store shows the close of a stored world, or the next would get the same folder. */
+/* The launcher's store shows the close of a stored world, which removes the rank's folder. */
 __attribute__((destructor)) static void on_unload(void) {
     if (!world || coscatter_close(world)) return;
     char path[4096];
-    snprintf(path, sizeof path, "%s/after-close-1", getenv("COSCATTER_STORE"));
-    puts(getenv("NOTES_ITS_CLOSE") && access(path, F_OK) ? "not noted" : "passed");
+    snprintf(path, sizeof path, "%s/rank-%s", getenv("COSCATTER_STORE"), getenv("COSCATTER_RANK"));
+    puts(getenv("NOTES_ITS_CLOSE") && !access(path, F_OK) ? "not noted" : "passed");
 }

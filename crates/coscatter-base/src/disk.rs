@@ -89,10 +89,8 @@ pub struct OtherStore {
     pub rank: Rank,
     /// As on the member info of a rank that has it.
     pub id: u64,
-    /// The digest of its job's name, unless it has lost that. A store of another world has one that no rank has.
-    pub job: Option<u64>,
-    /// The settings that name its job and its world, for the user.
-    pub names: String,
+    /// If it is not this world's to resume: the settings that would, for the user.
+    pub other_owner: Option<String>,
     /// A process has it. A copy has the same id, so that does not tell.
     pub is_locked: bool,
     /// Its saved state. A store of another format, or with a spoilt `state`, has none that can be read, nor an id.

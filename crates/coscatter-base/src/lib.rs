@@ -36,4 +36,4 @@ pub use stats::straggler::{Busy, Finish, Limit, Straggler};
 pub use stats::timeline::Timeline;
 pub use stop::Stop;
 pub use topology::{HostName, MemberInfo, Roster, Topology};
-pub use world_id::{CaseVariables, CommandRole, LaunchCommand, OtherId, WorldId, WorldStage};
+pub use world_id::{Permit, WorldId};

@@ -112,11 +112,13 @@ pub enum Stop {
         )
     )]
     StoresMissing { stores: LostStores, blocks_of: Option<Round> },
-    /// A job that was to resume on other ranks has found none of its stores.
+    /// A start that may only resume a job has found none of its stores.
     #[error(
-        "COSCATTER_RESIZE (or --resize) resumes a job, but no machine of this start has a store of it. Check \
-         COSCATTER_STORE (or --store). If this job or case is new, start without that setting, which those that \
-         have been resized no longer need"
+        "no machine of this start has a store of this job and world. Check COSCATTER_STORE (or --store), and start the \
+         machines that the job last ran on. A job with an id begins only once, in the folder that `coscatter new` was given \
+         on rank 0's machine. For a new job, unset COSCATTER_JOB (or --job), or under several launchers set \
+         COSCATTER_JOB=$(coscatter new STORE). With COSCATTER_RESIZE (or --resize) nothing begins, so for a new job or \
+         case start without that setting"
     )]
     NothingToResume,
 }

@@ -406,9 +406,9 @@ fn custody() -> Vec<Case> {
     [case(Size::Small, 2, None, sound), case(Size::Large, 3, None, sound)].into_iter().chain(flawed).collect()
 }
 
-/// No number of later starts costs a running job its quorum, a block or its history, and each gets its seat in the end.
+/// No number of later starts costs a running job its quorum or a block, and each gets its seat in the end.
 fn seats() -> Vec<Case> {
-    use seats::Flaw::{ByAge, NoBond, NoCatchingUp, NoRollCall, YoungerHistory};
+    use seats::Flaw::{ByAge, NoBond, NoCatchingUp, NoRollCall};
     let case = |hosts, flaw, expect| Case {
         claim: "seats",
         size: Size::Small,
@@ -417,14 +417,8 @@ fn seats() -> Vec<Case> {
     };
     let shapes: [&[u8]; 6] =
         [&[0, 0, 0], &[0, 1, 2], &[0, 0, 1, 1], &[0, 0, 1, 2], &[0, 0, 0, 0, 1], &[0, 0, 1, 1, 2, 2]];
-    let sound = shapes.map(|hosts| case(hosts, None, Expect::Exactly(&[], &[Path::Moved, Path::Outlasted])));
-    let flaws = [
-        (ByAge, Stop),
-        (NoRollCall, Stop),
-        (NoCatchingUp, Stop),
-        (NoBond, LostCommit),
-        (YoungerHistory, LostCommit),
-    ];
+    let sound = shapes.map(|hosts| case(hosts, None, Expect::Exactly(&[], &[Path::Moved])));
+    let flaws = [(ByAge, Stop), (NoRollCall, Stop), (NoCatchingUp, Stop), (NoBond, Stop)];
     let flawed = flaws.map(|(flaw, finding)| case(shapes[1], Some(flaw), Expect::Counterexample(finding)));
     sound.into_iter().chain(flawed).collect()
 }

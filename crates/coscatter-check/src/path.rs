@@ -38,8 +38,6 @@ pub enum Path {
     GivenUp,
     /// They do so with a block on neither of its first two stores.
     Moved,
-    /// A job keeps its seats against a younger history.
-    Outlasted,
 }
 
 pub(crate) fn paths(before: &State, step: Step, after: &State, reached: &mut impl FnMut(Path)) {

@@ -1,7 +1,7 @@
 //! A model of a running job beside which any ranks are started again on empty stores. The rule of release is the library's own.
 //!
-//! No member fails. A newcomer may hear of its member at any time, or never. All that have not may begin a history of
-//! their own. The job must keep a quorum and every block, and none of its members may stop for another history.
+//! No member fails. A newcomer may hear of its member at any time, or never. All that have not may meet, and stop for want of a permit.
+//! The job must keep a quorum and every block.
 
 use crate::finding::Finding;
 use crate::path::Path;
@@ -19,10 +19,8 @@ pub(crate) enum Flaw {
     NoRollCall,
     /// A new store counts as a holder before it has caught up.
     NoCatchingUp,
-    /// A newcomer for which a member was released may still begin another history.
+    /// A newcomer for which a member was released may still answer a roll call of newcomers alone, and stop with them.
     NoBond,
-    /// Of two histories the younger gets the seats.
-    YoungerHistory,
 }
 
 #[derive(Clone, Copy)]
@@ -44,7 +42,6 @@ impl fmt::Display for Bounds {
 enum Seat {
     Unstarted,
     Unaware,
-    Stranger,
     Asking,
     Released,
     Fetching,
@@ -58,13 +55,12 @@ enum Step {
     Fetch(Rank),
     CallRoll,
     BeginEpoch,
-    BeginHistory,
+    FindNoHistory,
 }
 
 #[derive(Clone, Hash)]
 struct Job {
     seats: Vec<Seat>,
-    has_outlasted: bool,
     finding: Option<Finding>,
 }
 
@@ -88,11 +84,6 @@ impl Job {
                 self.set([rank], if flaw == Some(Flaw::ByAge) { Seat::Released } else { Seat::Asking })
             }
             Step::Fetch(rank) if fetching.contains(&rank) => self.set([rank], Seat::CaughtUp),
-            Step::CallRoll if self.seats.contains(&Seat::Stranger) => {
-                self.finding = (flaw == Some(Flaw::YoungerHistory)).then_some(Finding::LostCommit);
-                self.has_outlasted = true;
-                self.set(topology.ranks(), Seat::Unstarted);
-            }
             Step::CallRoll if gone.is_empty() || flaw == Some(Flaw::NoRollCall) => {
                 let unsound = if flaw == Some(Flaw::NoCatchingUp) { &BTreeSet::new() } else { &fetching };
                 let released = epoch(topology).releasable(topology, self.ranks(Seat::Asking), unsound);
@@ -110,12 +101,12 @@ impl Job {
                 self.finding = (lacks_quorum || topology.ranks().any(is_lost)).then_some(Finding::Stop);
                 self.set(gone, Seat::Fetching);
             }
-            Step::BeginHistory => {
+            Step::FindNoHistory => {
                 let is_free =
                     |it: &Seat| *it == Seat::Unaware || (*it == Seat::Released && flaw == Some(Flaw::NoBond));
                 self.seats.iter().all(is_free).then_some(())?;
-                self.finding = (!gone.is_empty()).then_some(Finding::LostCommit);
-                self.set(topology.ranks(), Seat::Stranger);
+                self.finding = (!gone.is_empty()).then_some(Finding::Stop);
+                self.set(topology.ranks(), Seat::Unstarted);
             }
             Step::Start(_) | Step::HearOfMember(_) | Step::Fetch(_) | Step::CallRoll | Step::BeginEpoch => {
                 return None;
@@ -125,11 +116,7 @@ impl Job {
     }
 
     fn paths(&self) -> Vec<Path> {
-        let all = [
-            (Path::Moved, self.seats.iter().all(|&it| it == Seat::CaughtUp)),
-            (Path::Outlasted, self.has_outlasted),
-        ];
-        all.into_iter().filter(|(_, is_taken)| *is_taken).map(|(path, _)| path).collect()
+        Vec::from_iter(self.seats.iter().all(|&it| it == Seat::CaughtUp).then_some(Path::Moved))
     }
 }
 
@@ -145,10 +132,10 @@ pub(crate) fn explore(bounds: &Bounds, goal: Option<Finding>) -> Report {
     let next = |job: &Job| {
         let own = topology.ranks().flat_map(|it| [Step::Start(it), Step::HearOfMember(it), Step::Fetch(it)]);
         let steps = own
-            .chain([Step::CallRoll, Step::BeginEpoch, Step::BeginHistory])
+            .chain([Step::CallRoll, Step::BeginEpoch, Step::FindNoHistory])
             .filter(|_| job.finding.is_none());
         steps.filter_map(|step| Some((step, job.clone().after(&topology, bounds.flaw, step)?))).collect()
     };
-    let first = Job { seats: vec![Seat::Unstarted; topology.size()], has_outlasted: false, finding: None };
+    let first = Job { seats: vec![Seat::Unstarted; topology.size()], finding: None };
     breadth_first(first, goal, |job| (job.finding, job.paths()), next)
 }

@@ -5,6 +5,7 @@ mod drain;
 mod export;
 mod job_choice;
 mod key;
+mod new;
 mod processes;
 mod report;
 mod run;
@@ -29,6 +30,8 @@ struct Cli {
 enum Command {
     /// Start the ranks of this machine, and wait for them
     Run(run::Args),
+    /// Print a new id for a job on several machines, and let that job begin once
+    New(new::Args),
     /// Time and check scatters. Run it as the program of each rank
     Bench(bench::Args),
     /// Say what a running job is doing, and who is being waited for
@@ -52,6 +55,7 @@ enum Command {
 pub fn main() -> ExitCode {
     let ended = match Cli::parse().command {
         Command::Run(args) => run::launch(&args),
+        Command::New(args) => new::write(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Status(args) => status::show(&args),
         Command::Drain(args) => drain::run(&args),

@@ -62,10 +62,12 @@ fn two_launchers_with_one_seed_and_key_make_one_job() {
     // Another job holds a port for us, which it never binds.
     let mut holder = Job::start(run("-n 1").args(["sh", "-c", "echo $COSCATTER_SEEDS; exec sleep 600"]));
     let (seeds, options) = (holder.line(), "--writes 1e4 --steps 1");
+    let store = tempfile::tempdir().unwrap();
+    let job = format!("--store {} --job {}", store.path().display(), common::job_in(store.path()));
     let machine = |place, name| {
         Bench::start(
-            &format!("{place} --size 5 --seeds {seeds}"),
-            &format!("KEY=secret HOST={name} WORLD=both"),
+            &format!("{place} --size 5 --seeds {seeds} {job}"),
+            &format!("KEY=secret HOST={name}"),
             options,
         )
     };
@@ -92,7 +94,8 @@ fn a_sum_that_rounds_on_the_way_is_caught_by_both_references() {
 #[test]
 fn a_wrong_answer_is_not_forgotten_by_later_runs_on_the_same_store() {
     let store = tempfile::tempdir().unwrap();
-    let launcher = format!("-n 4 --hosts 2 --store {}", store.path().display());
+    let launcher =
+        format!("-n 4 --hosts 2 --store {} --job {}", store.path().display(), common::job_in(store.path()));
     for _ in (0..3).filter(|_| CAN_PLANT) {
         let outcome =
             Bench::start(&launcher, "PLANTED=inexact-sum", "calm --writes 1e4 --cells 100 --steps 1").wait();
@@ -157,7 +160,7 @@ fn a_rank_that_is_gone_for_good_is_named_and_ends_the_job() {
 
 #[test]
 fn ranks_with_different_options_are_told_so() {
-    let script = format!("COSCATTER_WORLD=one exec {COSCATTER} bench --writes 1e3 --seed $COSCATTER_RANK");
+    let script = format!("exec {COSCATTER} bench --writes 1e3 --seed $COSCATTER_RANK");
     let ended = Job::start(run("-n 2").args(["sh", "-c", &script])).wait();
     assert!(ended.code == Some(1) && ended.stderr.contains("same calls"), "{ended:?}");
 }

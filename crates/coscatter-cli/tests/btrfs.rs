@@ -7,7 +7,7 @@ use std::process::Command;
 /// Exits with 77 where no btrfs can be mounted. The mount ends with its namespace.
 const SCRIPT: &str = r#"
 truncate -s 128M image && mkfs.btrfs -q image && mkdir disk && mount -o loop image disk || exit 77
-export COSCATTER_STORE=disk/store COSCATTER_JOIN_TIMEOUT=30s
+export COSCATTER_JOB="$("$0" new disk/store)" COSCATTER_STORE=disk/store COSCATTER_JOIN_TIMEOUT=30s
 "$0" bench calm --writes 100 --steps 1 || exit
 for size in 1M 4K 1M 4K 1M 4K; do
     dd if=/dev/urandom of=disk/filler-$size bs=$size oflag=append conv=notrunc 2>/dev/null

@@ -71,7 +71,8 @@ fn a_launch_inside_a_rank_has_its_own_seeds_and_shares_only_a_key_and_a_store_th
 fn a_machine_of_several_starts_only_its_own_ranks() {
     let script = "echo $COSCATTER_SIZE $COSCATTER_SEEDS $COSCATTER_PORTS $COSCATTER_INTERFACE";
     for (place, size) in [("--nodes 3 --node 1", 6), ("--size 5 --first-rank 2", 5)] {
-        let options = format!("-n 2 {place} --seeds 127.0.0.1:7000 --ports 7001-7009 --interface lo");
+        let options =
+            format!("-n 2 {place} --job tide --seeds 127.0.0.1:7000 --ports 7001-7009 --interface lo");
         let ended = Job::start(run(&options).args(["sh", "-c", script]).env("COSCATTER_KEY", "k")).wait();
         let expected = [2, 3].map(|rank| format!("[{rank}] {size} 127.0.0.1:7000 7001-7009 lo"));
         assert_eq!(sorted(&ended.stdout), expected);
@@ -83,6 +84,7 @@ fn options_that_make_no_job_are_explained_and_start_nothing() {
     for (options, hint) in [
         ("-n 2 --nodes 2 --node 0", "--seeds"),
         ("-n 2 --nodes 2 --node 0 --seeds 127.0.0.1:7000", "--key-file"),
+        ("-n 2 --nodes 2 --node 0 --seeds 127.0.0.1:7000 --key-file Cargo.toml", "JOB=$(coscatter new)"),
         ("-n 2 --nodes 2 --node 2", "less than --nodes"),
         ("-n 2 --size 3 --first-rank 2", "don't fit"),
         ("-n 2 --hosts 3", "--hosts"),

@@ -8,7 +8,7 @@ use common::{Ended, Job, eventually, run};
 use coscatter::observe::{TEMPORARY_STORE, holds_unclosed_job};
 use coscatter::{Config, Error, Layout, Sum, World};
 use rustix::process::{Signal, kill_process};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -174,15 +174,15 @@ fn a_job_that_closed_or_committed_nothing_leaves_no_store() {
 }
 
 #[test]
-fn another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_afresh() {
+fn a_start_without_the_id_is_refused_a_jobs_store_and_any_program_resumes_it_with_the_id() {
     let folder = tempdir().unwrap();
     let (other, options) = (folder.path().join("other"), format!("--store {}", folder.path().display()));
     std::os::unix::fs::symlink(this_program(), &other).unwrap();
     assert_eq!(start(&this_program(), &options, folder.path(), "close").wait().code, Some(0));
 
-    let refused = start(&other, &options, folder.path(), "close").wait();
+    let refused = start(&this_program(), &options, folder.path(), "close").wait();
     assert!(refused.code != Some(0) && !refused.stdout.contains("count"), "{refused:?}");
-    let cure = format!("COSCATTER_JOB={}", this_program().file_name().unwrap().display());
+    let cure = format!("COSCATTER_JOB={}", common::job_in(folder.path()));
     assert!(refused.stderr.contains(&cure) && refused.stderr.contains("afresh"), "{refused:?}");
     let mut renamed = run(&format!("-n 3 --hosts 2 {options}"));
     renamed.args(["env", &cure, "END=close"]).arg(other).args([
@@ -196,7 +196,7 @@ fn another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_af
 
 /// Its ranks are a shell script, in which `rank` starts the program, and `next` does so for a second world.
 fn start_script(options: &str, temporary: &Path, script: &str) -> Job {
-    let rank = "rank() { \"$0\" --exact rank --ignored --nocapture; }; next() { COSCATTER_WORLD=next rank; }";
+    let rank = "export COSCATTER_WORLD=main; rank() { \"$0\" --exact rank --ignored --nocapture; }; next() { COSCATTER_WORLD=next rank; }";
     // A process that is slow to exit would be taken into the restart's epoch, and then fail its first round.
     let barrier = "barrier() { touch \"$ENDED-$COSCATTER_RANK\"; for r in 0 1 2; do \
         until [ -e \"$ENDED-$r\" ]; do sleep 0.01; done; done; }";
@@ -221,7 +221,7 @@ fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its
         let temporary = tempdir().unwrap();
         let ended = start_script("", temporary.path(), script).wait();
         assert_eq!((ended.code, counts(&ended.stdout)), (Some(0), vec!["1", "1"]), "{ended:?}");
-        assert!(is_empty(temporary.path()), "{ended:?}");
+        assert_eq!(is_empty(temporary.path()), script != leaves_a_store, "{ended:?}");
     }
 }
 
@@ -236,119 +236,47 @@ fn the_printed_command_resumes_the_world_that_was_open_and_any_other_starts_from
     }
 }
 
-/// Runs the printed command, which must change nothing. Gives the commands that rank 0 offers for each refused world.
-fn refusals(stderr: &str, temporary: &Path) -> Vec<Vec<String>> {
-    let files =
-        || Command::new("find").arg(temporary).args(["-printf", "%p %s %T@\n"]).output().unwrap().stdout;
-    let (before, refused) = (files(), run_again(stderr));
-    assert!(counts(&refused.stdout).is_empty() && files() == before, "{refused:?}");
-    let said = Vec::from_iter(refused.stderr.lines().filter_map(|it| it.strip_prefix("[0] "))).join("\n");
-    let commands =
-        |it: &str| Vec::from_iter(it.lines().filter_map(|it| it.strip_prefix("  ").map(Into::into)));
-    said.split("several worlds").skip(1).map(commands).collect()
-}
-
-fn follow(command: &str) {
-    assert!(Command::new("sh").args(["-c", command]).status().unwrap().success(), "{command}");
-}
-
-const AS_RELEASED: &str = "cd \"$COSCATTER_STORE\" || exit; [ $COSCATTER_RANK != 0 ] || { \
-    find . -name 'launch-*' -delete -o -name 'used-by-*' -delete; touch close-1-by-0123456789abcdef; }; exit 3";
-
 #[test]
-fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_the_last_release() {
-    for (before, after) in
-        [("", ""), ("END=close next;", ""), ("", AS_RELEASED), ("END=close next;", AS_RELEASED)]
+fn the_printed_command_resumes_a_job_with_other_arguments_also_in_the_folders_of_earlier_releases() {
+    // Those had their first world in the store itself under any name, and the next after each close in a subfolder.
+    for (name, old_folder) in
+        [("main", None), ("main", Some("after-close-2")), ("a", Some(".")), ("a", Some("after-close-1"))]
     {
         let temporary = tempdir().unwrap();
         let script = format!(
-            "[ $END ] && exec \"$0\" --exact rank --ignored --nocapture more-steps; {before} END=crash rank; {after}"
+            "export COSCATTER_WORLD={name}; [ $END ] && exec \"$0\" --exact rank --ignored --nocapture more-steps; END=crash rank"
         );
         let crashed = start_script("", temporary.path(), &script).wait();
-        if !before.is_empty() || after.is_empty() {
-            follow(&refusals(&crashed.stderr, temporary.path())[0][0]);
+        if let Some(old) = old_folder {
+            let moves =
+                format!("cd coscatter-*; mkdir -p {old}; mv $(find . -name 'rank-*') {old}; rm -rf world-*");
+            assert!(
+                Command::new("sh").args(["-ec", &moves]).current_dir(&temporary).status().unwrap().success()
+            );
         }
         resume(&crashed.stderr);
     }
 }
 
 #[test]
-fn a_job_of_one_world_resumes_under_new_arguments_time_after_time_but_only_once_the_user_says_so() {
-    let folder = tempdir().unwrap();
-    for count in ["1", "2", "3"] {
-        let join =
-            || Job::start(joining_in(folder.path(), "crash").arg(count).env("COSCATTER_KEY", count)).wait();
-        if count != "1" {
-            let refused = join();
-            assert!(counts(&refused.stdout).is_empty(), "{refused:?}");
-            follow(refused.stderr.lines().find(|it| it.contains("it resumes that world")).unwrap());
-        }
-        assert_eq!(counts(&join().stdout), [count]);
-    }
-}
-
-#[test]
 fn a_case_that_did_not_get_to_its_join_is_not_given_the_results_of_the_next() {
-    // By their names, or only by their arguments.
-    for first in ["COSCATTER_WORLD=first exec \"$0\"", "\"$0\" first"] {
-        let temporary = tempdir().unwrap();
-        let script =
-            format!("[ $END ] || END=crash next || exit; {first} --exact rank --ignored --nocapture");
-        let crashed = start_script("", temporary.path(), &script).wait();
-        follow(&refusals(&crashed.stderr, temporary.path())[0][1]);
-        assert_eq!(counts(&run_again(&crashed.stderr).stdout), ["1"]);
-    }
-}
-
-#[test]
-fn a_world_that_stored_nothing_in_a_folder_is_not_given_what_another_has_stored_there_since() {
-    let folder = tempdir().unwrap();
-    let join = |world, launch| {
-        join_in(folder.path(), "crash", &[("COSCATTER_WORLD", world), ("COSCATTER_KEY", launch)]).wait()
-    };
-    join("first", "1");
-    std::fs::remove_dir_all(folder.path().join("rank-0")).unwrap();
-    assert_eq!(counts(&join("second", "2").stdout), ["1"]);
-    let refused = join("first", "3");
-    assert!(counts(&refused.stdout).is_empty() && refused.stderr.contains("several worlds"), "{refused:?}");
-    assert_eq!(counts(&join("second", "4").stdout), ["2"]);
+    let temporary = tempdir().unwrap();
+    let script = "[ $END ] || END=crash next || exit; COSCATTER_WORLD=first rank; rank; next";
+    let crashed = start_script("", temporary.path(), script).wait();
+    assert_eq!(counts(&run_again(&crashed.stderr).stdout), ["1", "1", "2"]);
 }
 
 #[test]
 fn a_script_that_is_run_again_with_other_arguments_gives_no_case_the_results_of_another() {
-    // Each case has the arguments `case-N` and, when it is run again, `close`.
-    let run_case = "one() { END=${END:-$2} \"$0\" --exact rank --ignored --nocapture case-$1 $END; }";
-    // The second case has two commits. For each case, which of the offered commands is true of it.
+    let run_case =
+        "one() { COSCATTER_WORLD=$1 END=${END:-$2} \"$0\" --exact rank --ignored --nocapture case-$1 $END; }";
+    // The second case has two commits.
     let second = "one 2 crash; [ $END ] || { barrier; COSCATTER_RESTARTS=1 one 2 crash; }";
-    for (first, after, choices, expected) in [
-        ("close", "", [1, 0], ["1", "3"]),
-        ("close", AS_RELEASED, [1, 0], ["1", "3"]),
-        ("crash", "", [0, 1], ["2", "3"]),
-    ] {
+    for (first, expected) in [("close", ["1", "3"]), ("crash", ["2", "3"])] {
         let temporary = tempfile::Builder::new().prefix("it's $odd").tempdir().unwrap();
-        let script = format!("{run_case}; one 1 {first}; {second}; [ $END ] && exit; {after}");
-        let crashed = start_script("", temporary.path(), &script).wait();
-        let offered = refusals(&crashed.stderr, temporary.path());
-        assert_eq!(offered.len(), 2);
-        offered.iter().zip(choices).for_each(|(commands, choice)| follow(&commands[choice]));
-        let resumed = run_again(&crashed.stderr);
+        let script = format!("{run_case}; one 1 {first}; {second}");
+        let resumed = run_again(&start_script("", temporary.path(), &script).wait().stderr);
         assert_eq!((resumed.code, counts(&resumed.stdout)), (Some(0), expected.to_vec()), "{resumed:?}");
-    }
-}
-
-#[test]
-fn a_program_that_crashed_in_its_second_world_is_asked_whether_it_repeats_the_first_or_skips_it() {
-    let repeats = "NEXT_END=${END:-crash} END=close-and-join-the-next rank";
-    let skips = "NEXT_END=crash END=${END:-close-and-join-the-next} rank";
-    for (script, choice, expected) in [(repeats, 1, &["1", "2"][..]), (skips, 0, &["2"])] {
-        let temporary = tempdir().unwrap();
-        // Only a world of one may have the name of the last.
-        let mut command = run("-n 1");
-        let script = format!("rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; {script}");
-        command.args(["sh", "-c", &script]).arg(this_program()).env("TMPDIR", temporary.path());
-        let crashed = Job::start(&mut command).wait();
-        follow(&refusals(&crashed.stderr, temporary.path())[0][choice]);
-        assert_eq!(counts(&resume(&crashed.stderr).stdout), expected);
     }
 }
 
@@ -366,49 +294,22 @@ fn three_ranks_that_crashed_in_their_second_world_resume_it_whether_they_repeat_
 }
 
 #[test]
-fn the_case_that_follows_a_crashed_one_starts_from_nothing_and_says_so_and_each_resumes_its_own() {
+fn the_case_that_follows_a_crashed_one_starts_from_nothing_and_each_resumes_its_own() {
     let temporary = tempdir().unwrap();
     let script = "export END=${END:-crash}; rank; next; COSCATTER_WORLD=third END=close rank";
     let crashed = start_script("", temporary.path(), script).wait();
     assert_eq!(counts(&crashed.stdout), ["1", "1", "1"], "{crashed:?}");
-    assert_eq!(crashed.stderr.matches("does not resume the results in").count(), 2, "{crashed:?}");
     assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "2", "1"]);
 }
 
 #[test]
-fn a_world_with_new_arguments_is_not_given_one_of_several_crashed_ones_until_its_folder_is_named() {
-    let temporary = tempdir().unwrap();
-    // The second world has two commits, and the first has one.
-    start_script("", temporary.path(), "export END=crash; rank; next; barrier; COSCATTER_RESTARTS=1 next")
-        .wait();
-    let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
-    let mut inside = folder.read_dir().unwrap().map(|it| it.unwrap().path());
-    let second = inside.find(|it| it.file_name().unwrap().to_string_lossy().starts_with("world-")).unwrap();
-    let start = |store: &Path, default: &Path| {
-        let mut command = run(&format!("-n 3 --hosts 2 --store {}", store.display()));
-        command.envs((store == second).then_some(("COSCATTER_WORLD", "next")));
-        command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture", "more-steps"]);
-        Job::start(command.env("END", "close").env("TEMPORARY_COSCATTER_STORE", default)).wait()
-    };
-    let refused = start(&folder, &folder);
-    assert!(
-        counts(&refused.stdout).is_empty() && refused.stderr.contains(second.to_str().unwrap()),
-        "{refused:?}"
-    );
-    assert_eq!(counts(&start(&second, Path::new("")).stdout), ["3"]);
-    assert_eq!(counts(&start(&folder, Path::new("")).stdout), ["2"]);
-}
-
-#[test]
-fn a_rank_that_is_restarted_under_another_name_does_not_start_afresh_beside_its_results() {
+fn a_rank_that_is_restarted_with_other_arguments_resumes() {
     let temporary = tempdir().unwrap();
     let mut command = run("-n 1 --max-restarts 1 --restart-on failure");
-    command
-        .args(["sh", "-c", "\"$0\" --exact rank --ignored --nocapture try-$COSCATTER_RESTARTS"])
-        .arg(this_program());
+    let script = "exec \"$0\" --exact rank --ignored --nocapture try-$COSCATTER_RESTARTS";
+    command.args(["sh", "-c", script]).arg(this_program());
     let ended = Job::start(command.env("TMPDIR", temporary.path()).env("END", "crash")).wait();
-    assert!(counts(&ended.stdout) == ["1"] && ended.stderr.contains("same COSCATTER_WORLD"), "{ended:?}");
-    resume(&ended.stderr);
+    assert_eq!(counts(&ended.stdout), ["1", "2"], "{ended:?}");
 }
 
 #[test]
@@ -429,9 +330,9 @@ fn a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open() {
     start_script("", temporary.path(), "END=close rank; END=crash next").wait();
     let saved = elsewhere.path().join("saved");
     std::fs::rename(temporary.path().read_dir().unwrap().next().unwrap().unwrap().path(), &saved).unwrap();
-    let options = format!("--store {}", saved.display());
+    let options = format!("--store {} --job {}", saved.display(), common::job_in(&saved));
     let ended = start_script(&options, temporary.path(), "END=close rank; END=close next").wait();
-    assert!(counts(&ended.stdout) == ["2"] && ended.stderr.contains("set COSCATTER_WORLD=next"), "{ended:?}");
+    assert_eq!(counts(&ended.stdout), ["1", "2"], "{ended:?}");
 }
 
 /// Joins as a world of one in the launcher's `folder`.
@@ -440,7 +341,9 @@ fn joining_in(folder: &Path, end: &str) -> Command {
     command
         .args(["--exact", "rank", "--ignored", "--nocapture"])
         .envs([("END", end), ("COSCATTER_KEY", "k")]);
-    command.envs([("COSCATTER_STORE", folder), (TEMPORARY_STORE, folder)]);
+    command
+        .envs([("COSCATTER_STORE", folder), (TEMPORARY_STORE, folder)])
+        .env("COSCATTER_JOB", common::job_in(folder));
     command
 }
 
@@ -449,88 +352,16 @@ fn join_in(folder: &Path, end: &str, settings: &[(&str, &str)]) -> Job {
 }
 
 #[test]
-fn a_world_that_joins_while_the_last_close_waits_for_the_disk_takes_the_next_folder() {
-    let folder = tempdir().unwrap();
-    let (store, state) = (folder.path().join("rank-0"), folder.path().join("rank-0/state"));
-    // We play the close that was left behind, which has the lock.
-    std::fs::DirBuilder::new().mode(0o700).create(&store).unwrap();
-    let lock = std::fs::File::create(&state).unwrap();
-    lock.lock().unwrap();
-    let job = join_in(folder.path(), "crash", &[]);
-    let descriptors = PathBuf::from(format!("/proc/{}/fd", job.pid()));
-    let is_store = |it: std::fs::DirEntry| it.path().read_link().is_ok_and(|it| it.ends_with("rank-0"));
-    eventually("it waits for the lock", || descriptors.read_dir().unwrap().flatten().any(is_store));
-    std::fs::create_dir(folder.path().join("after-close-1")).unwrap();
-    lock.unlock().unwrap();
-    assert_eq!(counts(&job.wait().stdout), ["1"]);
-    assert!(holds_unclosed_job(folder.path()));
-}
-
-#[test]
-fn a_restarted_rank_does_not_take_a_later_world_for_its_first() {
-    let folder = tempdir().unwrap();
-    let after = |restarts, end, key| {
-        join_in(folder.path(), end, &[("COSCATTER_RESTARTS", restarts), ("COSCATTER_KEY", key)]).wait()
-    };
-    // Restarted in its first world, it goes on to the second.
-    for (restarts, end, count) in [("0", "crash", "1"), ("1", "close", "2"), ("1", "crash", "1")] {
-        assert_eq!(counts(&after(restarts, end, "k").stdout), [count]);
-    }
-    let refused = after("2", "close", "k");
-    assert!(counts(&refused.stdout).is_empty() && refused.stderr.contains("which world"), "{refused:?}");
-    // For the launch that resumes it, the second world is the first.
-    assert_eq!(counts(&after("1", "close", "another").stdout), ["2"]);
-}
-
-#[test]
-fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare() {
-    for durability in ["stored", "bare"] {
+fn a_restarted_script_repeats_its_closed_world_from_nothing_and_resumes_its_open_one() {
+    for (durability, expected) in [("stored", ["1", "1", "1", "2"]), ("bare", ["1"; 4])] {
         let temporary = tempdir().unwrap();
-        let script = "rank() { \"$0\" --exact rank --ignored --nocapture; }; END=close rank || exit 5; END=crash rank; kill -9 $$";
+        let script = "rank() { COSCATTER_WORLD=$1 END=$1 \"$0\" --exact rank --ignored --nocapture; }; \
+                      rank close || exit 5; rank crash; kill -9 $$";
         let mut command = run("-n 1 --max-restarts 1");
-        command.args(["sh", "-c", script]).arg(this_program());
-        let ended =
-            Job::start(command.env("TMPDIR", temporary.path()).env("COSCATTER_DURABILITY", durability))
-                .wait();
-        if durability == "stored" {
-            assert!(ended.code == Some(5) && ended.stderr.contains("which world"), "{ended:?}");
-        } else {
-            // A bare world of one has neither a store nor peers that could be another world's, so each begins anew.
-            assert_eq!(counts(&ended.stdout), ["1"; 4], "{ended:?}");
-        }
-    }
-}
-
-#[test]
-fn a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_purge() {
-    let purge = "find $COSCATTER_STORE ! -type d -delete";
-    for (first, between) in [("COSCATTER_KEY=1", "export COSCATTER_KEY=2"), ("", purge)] {
-        let temporary = tempdir().unwrap();
-        let script = format!(
-            "rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; END=close {first} rank || exit 5; \
-             {between}; END=close rank; {between}; END=crash rank; kill -9 $$"
-        );
-        let mut command = run("-n 1 --max-restarts 1");
-        command.args(["sh", "-c", &script]).arg(this_program());
+        command.args(["sh", "-c", script]).arg(this_program()).env("COSCATTER_DURABILITY", durability);
         let ended = Job::start(command.env("TMPDIR", temporary.path())).wait();
-        assert_eq!((ended.code, counts(&ended.stdout)), (Some(5), vec!["1"; 3]), "{between}: {ended:?}");
+        assert_eq!(counts(&ended.stdout), expected, "{ended:?}");
     }
-}
-
-#[test]
-fn a_close_in_an_earlier_launch_with_the_same_key_does_not_keep_a_restarted_rank_out() {
-    let folder = tempdir().unwrap();
-    let launch = |options: &str, script: &str| {
-        let mut command = run(&format!("-n 1 {options}"));
-        command.env("COSCATTER_STORE", folder.path());
-        let script = format!("rank() {{ END=$1 \"$0\" --exact rank --ignored --nocapture; }}; {script}");
-        command.args(["sh", "-c", &script]).arg(this_program());
-        Job::start(command.env(TEMPORARY_STORE, folder.path()).env("COSCATTER_KEY", "k")).wait()
-    };
-    assert_eq!(counts(&launch("", "rank close; rank crash").stdout), ["1", "1"]);
-    let resumed =
-        launch(&format!("--max-restarts 1 --store {}", folder.path().display()), "rank crash; kill -9 $$");
-    assert_eq!(counts(&resumed.stdout), ["2", "3"], "{resumed:?}");
 }
 
 #[test]
@@ -538,7 +369,7 @@ fn the_printed_command_resumes_a_job_during_which_the_launcher_was_installed_ane
     let folder = tempdir().unwrap();
     // By another process: a file that this one has open for writing could not be run while other tests fork.
     let script = r#"install "$0" coscatter; exec ./coscatter run -n 1 -- sh -c \
-        '[ $END = close ] || install "$0" $HOME/coscatter; "$1" --exact rank --ignored --nocapture' "$0" "$1""#;
+        '[ $END = close ] || install "$0" $HOME/coscatter; exec "$1" --exact rank --ignored --nocapture' "$0" "$1""#;
     let mut command = Command::new("sh");
     command.args(["-c", &script.replace("$HOME", folder.path().to_str().unwrap()), common::COSCATTER]);
     command.arg(this_program()).current_dir(&folder).env("TMPDIR", folder.path()).env("END", "crash");
@@ -557,23 +388,20 @@ fn the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open() {
 }
 
 #[test]
-fn the_launchers_folder_does_not_look_old() {
+fn the_launchers_folder_and_its_permit_do_not_look_old() {
     let temporary = tempdir().unwrap();
     let mut job = start_script("", temporary.path(), "END=close rank; END=hang next");
     (0..2).for_each(|_| while !job.line().starts_with("count 1") {});
     let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
-    let open = folder.join("after-close-1");
-    for folder in [&open, &folder] {
-        std::fs::File::open(folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        eventually("it is renewed", || {
-            folder.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH
-        });
+    let inside = folder.read_dir().unwrap().flatten().map(|it| it.path());
+    let paths =
+        Vec::from_iter(inside.filter(|it| it.is_file() || it.join("rank-0").exists()).chain([folder]));
+    assert!(paths.len() >= 4, "{paths:?}");
+    for path in paths.iter().filter_map(|it| std::fs::File::open(it).ok()) {
+        path.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let is_renewed = |it: std::fs::Metadata| it.modified().unwrap() > std::time::UNIX_EPOCH;
+        eventually("it is renewed", || path.metadata().is_ok_and(|it| it.nlink() == 0 || is_renewed(it)));
     }
-    let link = open.read_dir().unwrap().flatten().find(|it| it.path().is_symlink()).unwrap().path();
-    assert!(Command::new("touch").args(["-h", "-d", "@0"]).arg(&link).status().unwrap().success());
-    eventually("so is the launch's link", || {
-        link.symlink_metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH
-    });
 }
 
 #[test]
@@ -585,7 +413,7 @@ fn a_block_takes_no_descriptor_of_a_stream_that_the_program_has_closed() {
 #[test]
 fn an_unclosed_store_is_kept_at_any_depth_and_beside_a_closed_one() {
     let temporary = tempdir().unwrap();
-    let script = "END=close rank; COSCATTER_STORE=$COSCATTER_STORE/deep/ocean; END=${END:-crash} rank";
+    let script = "END=close rank; COSCATTER_STORE=$COSCATTER_STORE/deep/ocean; END=${END:-crash} next";
     let crashed = start_script("", temporary.path(), script).wait();
     assert_eq!(counts(&resume(&crashed.stderr).stdout), ["1", "2"]);
 }
@@ -597,7 +425,7 @@ fn the_printed_command_has_the_jobs_settings_but_not_its_key() {
     command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture"]);
     command.envs([
         ("END", "crash"),
-        ("COSCATTER_JOB", "it's $odd"),
+        ("COSCATTER_WORLD", "it's $odd"),
         ("COSCATTER_KEEP", "8"),
         ("COSCATTER_KEY", "hunter2"),
     ]);
@@ -681,24 +509,10 @@ fn the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last() {
 }
 
 #[test]
-fn a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last() {
-    for (launcher, root) in [(AS_UNDER_SRUN, "$HOME"), ("true", "$COSCATTER_STORE")] {
-        let temporary = tempdir().unwrap();
-        let script = format!(
-            "{launcher}; root={root}; COSCATTER_STORE=$root/first END=kill-rank-1 rank; \
-             COSCATTER_JOIN_TIMEOUT=10s COSCATTER_STORE=$root/second END=close rank; echo over"
-        );
-        let mut job = start_script("", temporary.path(), &script);
-        eventually("the second run is refused", || job.stderr().contains("folder for its store"));
-        while job.line() != "over" {}
-    }
-}
-
-#[test]
 fn a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name() {
     let temporary = tempdir().unwrap();
     let script = format!(
-        "{AS_UNDER_SRUN}; COSCATTER_JOB=case-$((SLURM_PROCID % 2)) COSCATTER_JOIN_TIMEOUT=2s END=close rank; true"
+        "{AS_UNDER_SRUN}; COSCATTER_WORLD=case-$((SLURM_PROCID % 2)) COSCATTER_JOIN_TIMEOUT=2s END=close rank; true"
     );
     let ended = start_script("", temporary.path(), &script).wait();
     assert!(counts(&ended.stdout).is_empty() && ended.stderr.matches("panicked").count() == 3, "{ended:?}");
@@ -716,6 +530,8 @@ fn a_superseded_rank_is_not_restarted_and_the_others_go_on() {
     let settings = std::fs::read_to_string(temporary.path().join("job")).unwrap();
     let mut replacement = Command::new("env");
     replacement.args(settings.lines()).args(["COSCATTER_RANK=1", "COSCATTER_SIZE=3", "END=until-superseded"]);
+    let folder = temporary.path().read_dir().unwrap().flatten().find(|it| it.path().is_dir()).unwrap().path();
+    replacement.arg(format!("COSCATTER_JOB={}", common::job_in(&folder)));
     replacement.arg(format!("COSCATTER_STORE={}", temporary.path().join("other").display()));
     let _replacement =
         Job::start(replacement.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture"]));
@@ -748,8 +564,7 @@ fn a_launch_inside_a_rank_does_not_take_the_history_of_another() {
 
 #[test]
 fn a_launch_inside_a_rank_leaves_the_job_in_the_ranks_subfolder_of_the_default_store() {
-    let script =
-        r#"export COSCATTER_STORE=$COSCATTER_STORE/case; END=crash "$@"; END=close "$0" run -n 1 -- "$@""#;
+    let script = r#"export COSCATTER_STORE=$COSCATTER_STORE/case; COSCATTER_WORLD=main END=crash "$@"; END=close "$0" run -n 1 -- "$@""#;
     let mut command = run("-n 1");
     command.args(["sh", "-c", script, common::COSCATTER]).arg(this_program());
     let ended = Job::start(command.args(["--exact", "rank", "--ignored", "--nocapture"])).wait();
@@ -759,7 +574,8 @@ fn a_launch_inside_a_rank_leaves_the_job_in_the_ranks_subfolder_of_the_default_s
 
 #[test]
 fn the_default_store_of_an_inner_launch_that_is_killed_is_removed_or_its_command_is_printed() {
-    for (depth, work) in [(1, "true"), (2, "true"), (1, r#"END=crash "$@""#), (2, r#"END=crash "$@""#)] {
+    let crash = r#"COSCATTER_WORLD=main END=crash "$@""#;
+    for (depth, work) in [(1, "true"), (2, "true"), (1, crash), (2, crash)] {
         let temporary = tempdir().unwrap();
         // The innermost supervisor is stopped, so that it is always too late to clean up.
         let script = format!(r#"[ "$END" ] && exec "$@"; {work}; kill -STOP $PPID; >"$0"; exec sleep 600"#);
@@ -798,7 +614,8 @@ fn loop_over(folder: &Path, options: &str, cases: &str, end: &str) -> Ended {
         "for case in {cases}; do COSCATTER_WORLD=$case COSCATTER_STORE=$COSCATTER_STORE/$case \
          \"$0\" --exact rank --ignored --nocapture; done; true"
     );
-    let mut command = run(&format!("{options} --store {}", folder.display()));
+    let mut command =
+        run(&format!("{options} --store {} --job {}", folder.display(), common::job_in(folder)));
     Job::start(command.args(["sh", "-c", &script]).arg(this_program()).env("END", end)).wait()
 }
 
@@ -814,15 +631,19 @@ fn a_resized_loop_begins_no_case_at_first_or_after_a_closed_one() {
 }
 
 #[test]
-fn a_resized_loop_begins_no_case_whose_store_is_missing_until_it_is_started_without_the_option() {
+fn a_loop_does_not_begin_a_case_again_whose_store_is_missing_and_begins_a_new_one_only_without_a_resize() {
     for ranks in [1, 2] {
         let folder = tempdir().unwrap();
         loop_over(folder.path(), "-n 3", "a b", "crash");
         std::fs::remove_dir_all(folder.path().join("b")).unwrap();
-        let ended = loop_over(folder.path(), &format!("-n {ranks} --resize"), "a b", "close");
+        let ended = loop_over(folder.path(), &format!("-n {ranks} --resize"), "a b c", "close");
         assert_eq!(counts(&ended.stdout), ["2"], "{ended:?}");
         assert!(ended.stderr.contains("start without that setting"), "{ended:?}");
-        let ended = loop_over(folder.path(), &format!("-n {ranks}"), "a b", "close");
-        assert_eq!(counts(&ended.stdout), ["3", "1"], "{ended:?}");
+        let ended = loop_over(folder.path(), &format!("-n {ranks}"), "a b c", "close");
+        assert_eq!(
+            (counts(&ended.stdout), ended.stderr.matches("only once").count()),
+            (vec!["3", "1"], ranks),
+            "{ended:?}"
+        );
     }
 }

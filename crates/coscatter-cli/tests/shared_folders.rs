@@ -78,7 +78,7 @@ fn a_store_that_another_user_has_prepared_is_refused_and_the_owners_files_stay_p
 fn another_user_can_neither_read_nor_lock_nor_move_a_store() {
     let Some(machine) = Machine::new() else { return };
     // The second time it is as a careless copy leaves it.
-    for before in [":", "chmod -R a+rX scratch/job"] {
+    for before in [":", "chmod -R a+rX scratch/job; export COSCATTER_JOB=$(cat scratch/job/job-id)"] {
         machine.must(OWNER, &format!("{before}; {JOB}"));
         for attack in ["cat rank-0/state", "flock rank-0/state true", "ls rank-1", "mv rank-0 aside"] {
             assert!(

@@ -24,6 +24,7 @@ struct Cluster {
     /// What the destroyed ones have said.
     last_words: String,
     seed: SocketAddr,
+    job: String,
     folder: TempDir,
 }
 
@@ -34,11 +35,13 @@ impl Cluster {
         let seed =
             (Ipv4Addr::from_bits(0x7f40_0000 | std::process::id()), PORT.fetch_add(1, Ordering::Relaxed));
         let folder = tempfile::tempdir_in("/dev/shm").ok().filter(|it| common::bench::has_room(it.path()));
+        let folder = folder.unwrap_or_else(|| tempfile::tempdir().unwrap());
         Cluster {
+            job: coscatter::new_job(Some(&folder.path().join("store-0"))).unwrap(),
             launchers: Vec::new(),
             last_words: String::new(),
             seed: seed.into(),
-            folder: folder.unwrap_or_else(|| tempfile::tempdir().unwrap()),
+            folder,
         }
     }
 
@@ -72,7 +75,10 @@ impl Cluster {
         );
         command.args(["sh", "-c", &script, COSCATTER]).current_dir(&self.folder);
         command.env("COSCATTER_KEY", self.folder.path()).env("COSCATTER_HOST", format!("machine-{machine}"));
-        command.env("COSCATTER_TIMEOUT", "3s").env("COSCATTER_BUDGET", "16MiB");
+        command
+            .env("COSCATTER_JOB", &self.job)
+            .env("COSCATTER_TIMEOUT", "3s")
+            .env("COSCATTER_BUDGET", "16MiB");
         command
     }
 
@@ -216,7 +222,7 @@ fn a_spare_with_another_key_or_size_or_too_little_room_gets_nothing() {
     let mut cluster = Cluster::start(0);
     cluster.destroy(&[5]);
     let spare = |options: &str, settings: &[(&str, &str)]| {
-        let mut command = run(&format!("--spare {options} --seeds {}", cluster.seed));
+        let mut command = run(&format!("--spare {options} --seeds {} --job {}", cluster.seed, cluster.job));
         command
             .args(["touch", "ran"])
             .current_dir(&cluster.folder)
@@ -241,9 +247,7 @@ fn a_spare_with_another_key_or_size_or_too_little_room_gets_nothing() {
 fn the_benchmark_reports_blocks_that_an_operator_gave_up_as_lost_and_not_as_wrong() {
     let mut cluster = Cluster::start(0);
     cluster.destroy(&[3, 5]);
-    let refused = Job::start(&mut cluster.command(HOSTS, "--node 3")).wait();
-    let way_in = refused.stderr.split(' ').find(|word| word.starts_with("--replace=")).unwrap();
-    let places = [3, 5].map(|node| format!("--node {node} {way_in}"));
+    let places = [3, 5].map(|node| format!("--node {node}"));
     places.iter().for_each(|place| cluster.add(place));
     let refused = [HOSTS, HOSTS + 1].map(|machine| cluster.launchers[machine].take().unwrap().wait());
     let (_, advice) = refused[0].stderr.split_once("COSCATTER_LOST=").expect("it needs an operator");

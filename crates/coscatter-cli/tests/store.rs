@@ -9,7 +9,7 @@ use std::process::Command;
 use tempfile::{TempDir, tempdir};
 
 fn job_on(store: &Path) -> Command {
-    let mut command = run(&format!("-n 3 --store {}", store.display()));
+    let mut command = run(&format!("-n 3 --store {} --job {}", store.display(), common::job_in(store)));
     command.args([COSCATTER, "bench", "calm", "--writes", "100", "--cells", "100", "--steps", "1"]);
     command
 }

@@ -1,13 +1,16 @@
 //! Ranks that mean different worlds of one launch never join each other.
 //!
 //! The ranks are shell scripts, in which `case_ N` runs this test program on the input N, with any further word as an
-//! argument. `named N` also calls its world N, and `only N` runs it in place of the script.
+//! argument. `named N` also calls its world N, and `only N` runs it in place of the script. A script that names no world gets
+//! the world `main` for each case, unless it unsets `COSCATTER_WORLD`.
 
 #[path = "worlds/cases.rs"]
 mod cases;
 mod common;
 #[path = "worlds/launches.rs"]
 mod launches;
+#[path = "worlds/permits.rs"]
+mod permits;
 #[path = "worlds/stores.rs"]
 mod stores;
 
@@ -102,6 +105,7 @@ fn script(options: &str, home: &Path, at: &str, script: &str) -> Command {
     command.args(["sh", "-c", &script]).arg(std::env::current_exe().unwrap());
     command.env("SCRIPT", script).env("AS_UNDER_SRUN", AS_UNDER_SRUN);
     command.env("TMPDIR", home).env("HOME", home).env("AT", at).env("COSCATTER_TIMEOUT", "60s");
+    command.env("COSCATTER_WORLD", "main");
     command
 }
 
@@ -136,14 +140,18 @@ fn shared(home: &TempDir, port: u16) -> String {
     format!("--seeds 127.{}.{b}.{c}:{port} --key-file {}", a + 128, key.display())
 }
 
+/// The same for the launchers of one job, whose default store for rank 0 has the permit.
+fn one_job(home: &TempDir, port: u16) -> String {
+    let made = Job::start(Command::new(common::COSCATTER).arg("new").env("TMPDIR", home.path())).wait();
+    format!("{} --job {}", shared(home, port), made.stdout.trim())
+}
+
 #[test]
 fn the_next_case_of_a_crashed_rank_does_not_join_the_survivors_of_the_last() {
-    let stores = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
+    let stores = "for c in 1 10; do COSCATTER_STORE=$HOME/$c named $c; done";
     let under_srun = format!("{SCRIPT_UNDER_SRUN}; unset COSCATTER_KEY; {stores}");
-    let (arguments, folders) =
-        ("for c in 1 10; do case_ $c $c; done", "for c in 1 10; do mkdir -p ~/$c; cd ~/$c; case_ $c; done");
-    let cases =
-        [(&*under_srun, "1:1:step"), (stores, "1:0:step"), (arguments, "1:2:step"), (folders, "1:1:step")];
+    let default = "for c in 1 10; do named $c; done";
+    let cases = [(&*under_srun, "1:1:step"), (stores, "1:0:step"), (default, "1:2:step")];
     let jobs = cases.map(|(text, point)| {
         let home = tempdir().unwrap();
         // Only the second case has to give up soon.
@@ -162,9 +170,9 @@ fn the_next_case_of_a_crashed_rank_waits_until_the_others_come_to_it() {
     // The others' first case is ended from outside, well after a rank that was refused would have begun its third.
     let text = "for c in 1 10 100; do \
                 if [ $c = 1 -a $COSCATTER_RANK != 1 ]; then \
-                INPUT=1 COSCATTER_STORE=$HOME/1 \"$0\" --exact rank --ignored --nocapture & \
+                INPUT=1 COSCATTER_WORLD=1 COSCATTER_STORE=$HOME/1 \"$0\" --exact rank --ignored --nocapture & \
                 until [ -e ~/1:1:step:die ]; do sleep 0.05; done; sleep 6; kill -9 $!; wait; \
-                else COSCATTER_STORE=$HOME/$c case_ $c; fi; done";
+                else COSCATTER_STORE=$HOME/$c named $c; fi; done";
     let ended = Job::start(&mut script("-n 3", home.path(), "1:1:step:die", text)).wait();
     assert_eq!(results(&ended), ["10 right", "100 right"], "{ended:?}");
 }
@@ -183,8 +191,7 @@ fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world(
 fn a_script_restarts_its_rank_by_saying_so() {
     for text in [
         "case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
-        "export COSCATTER_JOB=a; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
-        "export COSCATTER_JOB=a COSCATTER_STORE=$HOME/disk; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_STORE=$HOME/disk; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
         "export COSCATTER_WORLD=a COSCATTER_STORE=$HOME/disk-$RANK; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
         "export COSCATTER_WORLD=a; \
          COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
@@ -221,26 +228,26 @@ fn assert_no_wrong_sum(ended: Ended) {
 #[test]
 fn a_case_of_another_name_does_not_join_ranks_that_still_wait_for_the_last() {
     let home = tempdir().unwrap();
-    let text = "for c in 1 10; do COSCATTER_JOB=case-$c COSCATTER_STORE=$HOME/$c case_ $c; done";
+    let text = "for c in 1 10; do COSCATTER_STORE=$HOME/$c named $c; done";
     let mut command = script("-n 3", home.path(), "1:1:join:die", &format!("{AS_UNDER_SRUN}; {text}"));
     assert_kept_apart(Job::start(&mut command), ANOTHER_NAME);
 }
 
 #[test]
-fn different_programs_of_one_job_keep_their_own_names() {
+fn ranks_may_be_different_programs_with_their_own_arguments_variables_and_folders() {
     let home = tempdir().unwrap();
-    let text = "export COSCATTER_WORLD=all COSCATTER_JOB=part-$COSCATTER_RANK; ln -s \"$0\" ~/$COSCATTER_JOB; \
-                INPUT=1 ~/$COSCATTER_JOB --exact rank --ignored --nocapture";
+    let text = "unset COSCATTER_WORLD; mkdir ~/$RANK; cd ~/$RANK; ln -s \"$0\" part-$RANK; \
+                SEED=$RANK INPUT=1 exec nice ./part-$RANK --exact rank --ignored --nocapture gpu-$RANK";
     let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
     assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
 }
 
 #[test]
-fn a_restarted_rank_joins_only_the_world_of_its_subfolder() {
+fn a_restarted_rank_joins_only_the_world_of_its_name() {
     let text = |skips_if: &str| {
         format!(
             "for c in 1 10; do [ $c = 1 ] && {skips_if} && continue; \
-             COSCATTER_STORE=$COSCATTER_STORE/$c case_ $c || exit; done"
+             COSCATTER_STORE=$COSCATTER_STORE/$c named $c || exit; done"
         )
     };
     let (skips, repeats) = (text("[ $COSCATTER_RESTARTS = 1 ]"), text("false"));
@@ -263,7 +270,7 @@ fn a_restarted_rank_joins_only_the_world_of_its_subfolder() {
 fn a_rebooted_machine_does_not_take_a_later_world_for_its_first() {
     for (durability, port) in [("stored", 14_001), ("bare", 14_002)] {
         let home = tempdir().unwrap();
-        let options = shared(&home, port);
+        let options = one_job(&home, port);
         let machine = |node| {
             let options = format!("-n 1 --nodes 3 --node {node} {options}");
             let mut command = script(&options, home.path(), "10:2:step:die", "case_ 1,10");
@@ -281,7 +288,7 @@ fn a_rebooted_machine_does_not_take_a_later_world_for_its_first() {
 #[test]
 fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_the_next_world() {
     let home = tempdir().unwrap();
-    let options = shared(&home, 14_003);
+    let options = one_job(&home, 14_003);
     let machine = |node, at, text| {
         let options = format!("-n 1 --nodes 3 --node {node} --max-restarts 1 {options}");
         Job::start(&mut script(&options, home.path(), at, text))
@@ -299,9 +306,13 @@ fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_th
 fn a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first() {
     for durability in ["bare", "stored"] {
         let home = tempdir().unwrap();
-        let text = "unset LAUNCH_OF_COSCATTER; case_ 1,10 || case_ 1,10";
+        let text = "unset LAUNCH_OF_COSCATTER; export COSCATTER_JOB=$JOB COSCATTER_STORE=$STORE TEMPORARY_COSCATTER_STORE=$STORE; \
+                    case_ 1,10 || case_ 1,10";
         let mut job = Job::start(
-            script("-n 3", home.path(), "10:1:step:die", text).env("COSCATTER_DURABILITY", durability),
+            script("-n 3", home.path(), "10:1:step:die", text)
+                .env("COSCATTER_DURABILITY", durability)
+                .env("JOB", common::job_in(home.path()))
+                .envs((durability == "stored").then_some(("STORE", home.path()))),
         );
         assert_eq!(next_result(&mut job), "1 right");
         assert_refused(next_result(&mut job), 1, ANOTHER_NAME);
@@ -320,7 +331,7 @@ fn a_second_launch_with_the_same_key_and_seeds_does_not_shut_out_the_first() {
     eventually("the first is running", || mark.exists());
     // On one machine its ranks can find each other without the seed, unless they are turned away first.
     let second = next_result(&mut launch("10"));
-    assert!(second == "10 right" || second.contains("launched as another job"), "{second}");
+    assert!(second == "10 right" || second.contains("of another job"), "{second}");
     std::fs::remove_file(mark).unwrap();
     assert_eq!(results(&first.wait()), ["1 right"]);
 }
@@ -333,8 +344,12 @@ fn a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch() {
         // All come to the close before the other two die.
         let waits = [0, 1, 2].map(|it| format!("1:{}:close:wait", (rank + it) % 3));
         let at = format!("{} {}", waits.join(" "), waits[1..].join(" ").replace("wait", "die"));
-        let text = format!("{AS_UNDER_SRUN}; COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]");
-        let launch = |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step));
+        let text = format!(
+            "{AS_UNDER_SRUN}; COSCATTER_JOB=$JOB COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]"
+        );
+        let job = common::job_in(&home.path().join("store"));
+        let launch =
+            |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step).env("JOB", &job));
         let _first = launch("1");
         eventually("all wait", || waits.iter().all(|it| home.path().join(it).exists()));
         waits[1..].iter().for_each(|it| std::fs::remove_file(home.path().join(it)).unwrap());
@@ -358,9 +373,11 @@ fn two_leftover_processes_give_way_before_their_successors_give_up_on_their_stor
     // Rank 0 takes the seed, so the new launch meets rank 1 only when rank 0 has gone.
     let text = format!(
         "[ $STEP = 2 -o $COSCATTER_RANK = 0 ] || sleep 1; {AS_UNDER_SRUN}; \
-         COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]"
+         COSCATTER_JOB=$JOB COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]"
     );
-    let launch = |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step));
+    let job = common::job_in(&home.path().join("store"));
+    let launch =
+        |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step).env("JOB", &job));
     let _first = launch("1");
     eventually("all wait", || are_done(&waits));
     waits[2..].iter().for_each(|it| std::fs::remove_file(home.path().join(it)).unwrap());
@@ -451,7 +468,7 @@ fn a_serial_tool_on_one_rank_does_not_split_the_default_store() {
 #[test]
 fn the_close_of_a_serial_tool_leaves_the_stores_of_a_job_that_is_open() {
     let home = tempdir().unwrap();
-    let options = shared(&home, 14_005);
+    let options = one_job(&home, 14_005);
     let machine = |node, text: &str| {
         Job::start(&mut script(
             &format!("-n 1 --nodes 2 --node {node} {options}"),
@@ -466,16 +483,16 @@ fn the_close_of_a_serial_tool_leaves_the_stores_of_a_job_that_is_open() {
 }
 
 #[test]
-fn a_close_on_a_full_disk_still_gives_the_next_world_its_own_folder() {
+fn a_close_on_a_full_disk_lets_the_next_try_of_its_world_begin_from_nothing() {
     let home = tempdir().unwrap();
-    let text = "[ $COSCATTER_RANK = 0 ] || { case_ 1; exit; }; cd $COSCATTER_STORE; case_ 1 & \
+    let text = "cd $COSCATTER_STORE; case_ 1 & \
                 until [ -e ~/1:0:close:wait ]; do sleep 0.05; done; n=0; while touch ../filler-$n; do n=$((n + 1)); done; \
-                rm ~/1:0:close:wait; wait $! && [ -d after-close-1 ]";
+                rm ~/1:0:close:wait; wait $! && rm ../filler-* && COSCATTER_RESTARTS=1 case_ 10";
     let inner = script("-n 1", home.path(), "1:0:close:wait", text);
     let mount = "mkdir $TMPDIR; mount -t tmpfs -o nr_inodes=64 none $TMPDIR && exec \"$@\"";
     let Some(mut command) = with_own_mounts(mount, &inner) else { return };
     let ended = Job::start(command.env("TMPDIR", home.path().join("disk"))).wait();
-    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right", "10 right"]), "{ended:?}");
 }
 
 #[test]

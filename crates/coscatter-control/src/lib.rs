@@ -16,8 +16,7 @@ mod vacancies;
 pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
 pub use membership::members::{
-    committed_history, has_only_promised, history_of, last_location, may_be_needed, timeline_of,
-    upgraded_state, voter_name,
+    has_only_promised, last_location, may_be_needed, timeline_of, upgraded_state, voter_name,
 };
 pub use membership::restore::{RestoreError, restored_state};
 pub use vacancies::{

@@ -25,12 +25,14 @@
 //!
 //! No promise is made unless the ranks hold a quorum of the last voters' stores, and every kept block that a missing store may have.
 //!
+//! If no store has a history, the job begins only by rank 0's [`Permit`]. Rank 0 then installs alone first, which spends that.
+//!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
 use super::history::inventory::{Candidate, Inventory};
 use super::history::state::{Custody, Epoch, EpochConfig, Handover, RecoveryState, Timeline};
 use super::membership::fencing::{Claim, Held};
-use coscatter_base::{CommitState, EpochId, Incarnation, Rank, Roster, Round, Stop, Time};
+use coscatter_base::{CommitState, EpochId, Incarnation, Permit, Rank, Roster, Round, Stop, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -71,8 +73,6 @@ pub(crate) enum Order {
 pub(crate) struct Ruling {
     /// These members give way.
     pub released: BTreeSet<Rank>,
-    /// The processes of this younger history get no seat.
-    pub outlasted: Option<EpochId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,10 +157,12 @@ pub(crate) struct Attempt {
     pub unannexed: Option<(Box<RecoveryState>, Box<Inventory>)>,
     /// On rank 0: what follows [`Order::Look`], unless a rank withdraws.
     pub after_look: Option<Box<Order>>,
+    /// On rank 0: its own. While it is unspent, no other rank gets the order to install.
+    pub permit: Permit,
 }
 
 impl Attempt {
-    pub fn new(ballot: Ballot, roster: Arc<Roster>, claims: Vec<Held>) -> Attempt {
+    pub fn new(ballot: Ballot, roster: Arc<Roster>, claims: Vec<Held>, permit: Permit) -> Attempt {
         Attempt {
             ballot,
             roster,
@@ -181,6 +183,7 @@ impl Attempt {
             annexed: Vec::new(),
             unannexed: None,
             after_look: None,
+            permit,
         }
     }
 
@@ -211,7 +214,8 @@ impl Attempt {
 
     /// Passes an order on to the children, and waits for them and for this rank.
     pub fn pass_on(&mut self, mail: &mut Mail, order: &Order) {
-        let children = self.roster.topology().children(mail.me);
+        let is_withheld = matches!(order, Order::Install(_)) && self.permit == Permit::Unspent;
+        let children = if is_withheld { Vec::new() } else { self.roster.topology().children(mail.me) };
         let news = if matches!(order, Order::Promise(..) | Order::CallOff(_)) {
             self.news(mail)
         } else {

@@ -256,8 +256,7 @@ impl Disk {
         let other = |(&rank, image): (&Rank, &Image)| OtherStore {
             rank,
             id: image.id,
-            job: None,
-            names: String::new(),
+            other_owner: None,
             is_locked: false,
             saved: image.saved.clone(),
             blocks: image.sealed.keys().copied().collect(),

@@ -109,7 +109,7 @@ pub enum Error {
     /// Not all ranks joined in time.
     #[error(
         "the job did not come together in time: still waiting for {}; check that all ranks were started \
-         with the same seeds, key and arguments or COSCATTER_WORLD, or raise COSCATTER_JOIN_TIMEOUT",
+         with the same seeds, key, COSCATTER_JOB and COSCATTER_WORLD, or raise COSCATTER_JOIN_TIMEOUT",
         list(.missing, "ranks to catch up")
     )]
     JoinTimeout {

@@ -89,4 +89,4 @@ pub use os::threads::thread_local_bytes;
 pub use progress::requests::while_wanted;
 #[doc(hidden)] // For `coscatter export`.
 pub use store::sync_folder;
-pub use store::{Export, Restored, restore_stores};
+pub use store::{Export, Restored, new_job, restore_stores};

@@ -40,13 +40,14 @@ fn a_job_commits_and_closes_while_the_programs_subscriber_is_blocked_in_a_warnin
         .unwrap()
         .local_addr()
         .unwrap();
-    let key = Key::random();
+    let (key, job) = (Key::random(), coscatter::new_job(None).unwrap());
     static LATE: Mutex<()> = Mutex::new(());
     let late = LATE.lock();
     for rank in 0..2 {
         let (mut config, report) = (Config::default(), report.clone());
         (config.rank, config.size, config.seeds, config.key) = (rank, 2, vec![seed], Some(key.clone()));
         (config.durability, config.timeout) = (Durability::Bare, Duration::from_secs(3));
+        config.job.clone_from(&job);
         std::thread::spawn(move || {
             let world = World::join(config).unwrap();
             drop((rank == 1).then(|| LATE.lock()));

@@ -12,6 +12,7 @@ struct Job {
     width: u32,
     steps: u32,
     settings: &'static [(&'static str, &'static str)],
+    id: String,
     seeds: String,
     folder: TempDir,
     ranks: Vec<Child>,
@@ -31,8 +32,9 @@ impl Job {
         // The ports are free now. There are three in case somebody takes one before a rank does.
         let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let seeds = free.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
-        let mut job =
-            Job { size, width, steps, settings, seeds, folder: TempDir::new().unwrap(), ranks: Vec::new() };
+        let folder = TempDir::new().unwrap();
+        let id = coscatter::new_job(Some(folder.path())).unwrap();
+        let mut job = Job { size, width, steps, settings, id, seeds, folder, ranks: Vec::new() };
         job.ranks = (0..size).map(|rank| job.spawn(rank)).collect();
         job
     }
@@ -50,6 +52,7 @@ impl Job {
             .env("COSCATTER_SIZE", self.size.to_string())
             .env("COSCATTER_HOST", format!("host{}", rank % 3))
             .env("COSCATTER_SEEDS", &self.seeds)
+            .env("COSCATTER_JOB", &self.id)
             .env("COSCATTER_KEY", self.folder.path())
             .env("COSCATTER_STORE", self.folder.path())
             .env("COSCATTER_DEADLINE", "120s") // Turns a hang into a failure.

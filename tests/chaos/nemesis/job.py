@@ -25,6 +25,11 @@ class Broken(Exception):
     """The job cannot go on, through no fault of the nemesis."""
 
 
+def new_job(client: str, store: Path) -> str:
+    """The id of a job that may begin once in `store`."""
+    return subprocess.check_output([Path(client).with_name("coscatter"), "new", store], text=True).strip()
+
+
 class Follower:
     """Reads a record as it grows."""
 
@@ -111,6 +116,7 @@ class Job:
             "SIZE": len(self.ranks),
             "SEEDS": ",".join(f"{machine.address}:7000" for machine in self.seeds),
             "KEY": secrets.token_hex(32),
+            "JOB": new_job(client, (self.valves or self.disks)[0].folder),
             "TIMEOUT": f"{round(topology.timeout * 1000)}ms",
             **{name.upper(): getattr(topology, name) for name in ("keep", "durability", "policy", "budget")},
         }

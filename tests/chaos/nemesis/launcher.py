@@ -45,6 +45,8 @@ class Launch:
         command += f"-n {len(self.ranks)} --hosts {len(topology.hosts)}".split()
         command += f"--max-restarts {RESTARTS} --grace {GRACE}s --".split()
         environment = os.environ | {"COSCATTER_TIMEOUT": f"{topology.timeout}s"}
+        if (permit := SCRATCH / "store/job-id").exists():
+            environment["COSCATTER_JOB"] = permit.read_text()
         self.output = RECORDS / f"launcher-{len(self.earlier)}.log"
         with open(self.output, "w") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}

@@ -20,7 +20,7 @@ from checker.faults import recovery_limit
 from checker.hosts import Hosts
 
 from .faults import SILENCE
-from .job import RECORDS, Broken, Follower
+from .job import RECORDS, Broken, Follower, new_job
 from .machines import SCRATCH, Machine, make_switch, numbers, sh
 from .topologies import FIRST_SPARE_SEED, Topology
 
@@ -94,7 +94,12 @@ class Cluster:
             "COSCATTER_TIMEOUT": f"{topology.timeout}s",
             "COSCATTER_KEEP": str(topology.keep),
         }
-        self.launchers = [Launcher(self, it, n if n < self.count else None) for n, it in enumerate(machines)]
+        first = f"machine{next(numbers)}"
+        self.settings["COSCATTER_JOB"] = new_job(client, SCRATCH / first)
+        self.launchers = [
+            Launcher(self, it, n if n < self.count else None, None if n else first)
+            for n, it in enumerate(machines)
+        ]
 
     def wait(self, condition: Callable[[], bool], what: str) -> None:
         limit = recovery_limit(self.topology.timeout) + TAKEOVER

@@ -21,6 +21,9 @@ pub struct Args {
     /// Where ranks keep results and the log [default: a temporary folder, kept if the job can resume from it]
     #[arg(long, value_name = "FOLDER")]
     pub store: Option<PathBuf>,
+    /// The id of the job to join or resume, as `coscatter new` or an error has printed it [default: COSCATTER_JOB, or a new job]
+    #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub job: Option<String>,
     /// Let the ranks write straight to this command's output, without labels or line buffering
     #[arg(long)]
     // Off, since the ranks' lines could then mix. It saves two descriptors a rank and a copy of the output, which was not
@@ -70,13 +73,6 @@ pub struct Args {
     /// Resume from the stores of another number of ranks, if most voters' stores and all kept blocks are on these machines
     #[arg(long, help_heading = FAULTS)]
     pub resize: bool,
-    /// Join the running job with this ID, which its refusal gives, though it was started with another --store, in another
-    /// working folder or in another job of the scheduler. A job with a COSCATTER_WORLD needs no ID
-    #[arg(long, requires = "place", require_equals = true, value_name = "ID", help_heading = FAULTS)]
-    #[arg(value_parser = |text: &str| u64::from_str_radix(text, 16))]
-    // Off, since a fresh job with the same key and seeds looks the same, and would be summed with the running one. Turn
-    // it on for a replacement that is refused. See journal/bug-next-launch-joins-the-last.md.
-    pub replace: Option<Option<u64>>,
     /// Where the job meets once no host of --seeds is left in it, for a machine whose store does not say: the host of
     /// rank 0, with the seeds' lowest port
     #[arg(long, requires = "place", value_name = "HOST:PORT", help_heading = FAULTS)]

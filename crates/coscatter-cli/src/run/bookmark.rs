@@ -3,7 +3,7 @@
 //! It lies in the store, so that the same command resumes after a reboot. It is only a hint: the job decides who runs a rank.
 
 use coscatter::Rank;
-use coscatter::observe::{Process, history_in_store, read_in_store, world_in_store, write_in_store};
+use coscatter::observe::{Process, read_in_store, write_in_store};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,6 +19,9 @@ pub struct Bookmark {
     /// Where the voters last listened, if it has taken ranks. The seeds may all be away when it starts again.
     #[serde(default)]
     pub voters: Vec<SocketAddr>,
+    /// The job's id. Earlier releases noted none.
+    #[serde(default)]
+    job: Option<String>,
     /// As they were written: a name may go with its machine, or pass to another.
     seeds: BTreeSet<String>,
 }
@@ -29,14 +32,18 @@ fn name(machine: &str) -> String {
 }
 
 impl Bookmark {
-    /// An empty one, for a job with this text of `COSCATTER_SEEDS`.
-    pub fn new(seeds: &str) -> Bookmark {
-        Bookmark { seeds: seeds.split(',').map(|it| it.trim().into()).collect(), ..Bookmark::default() }
+    /// An empty one, for the `job` with this text of `COSCATTER_SEEDS`.
+    pub fn new(job: &str, seeds: &str) -> Bookmark {
+        Bookmark {
+            job: Some(job.into()),
+            seeds: seeds.split(',').map(|it| it.trim().into()).collect(),
+            ..Bookmark::default()
+        }
     }
 
     /// That of `machine`, for such a job.
-    pub fn read(store: &Path, machine: &str, seeds: &str) -> io::Result<Bookmark> {
-        let empty = Bookmark::new(seeds);
+    pub fn read(store: &Path, machine: &str, job: &str, seeds: &str) -> io::Result<Bookmark> {
+        let empty = Bookmark::new(job, seeds);
         if store.as_os_str().is_empty() {
             return Ok(empty);
         }
@@ -44,28 +51,11 @@ impl Bookmark {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(empty),
             text => serde_json::from_str(&text?)?,
         };
-        Ok(if saved.seeds == empty.seeds { saved } else { Bookmark { taken: saved.taken, ..empty } })
-    }
-
-    /// The history of which the taken ranks have left commits in `store`, if they have.
-    ///
-    /// # Errors
-    /// If none shows any, and one that had joined has left a folder without a legible state.
-    pub fn history(&self, store: &Path) -> io::Result<Option<u64>> {
-        let mut history = Ok(None);
-        for (&rank, last) in &self.taken {
-            match (history_in_store(store, rank), last) {
-                (Ok(Some(id)), _) => return Ok(Some(id)),
-                (Err(error), Process::Member(..)) => history = Err(error),
-                (Ok(None), _) | (Err(_), Process::OnHost(..)) => {}
-            }
-        }
-        history
-    }
-
-    /// Whether the folders of all taken ranks in `store` show that they belong to the world of this `name`.
-    pub fn is_of_world(&self, store: &Path, name: &str) -> bool {
-        self.taken.keys().all(|&rank| world_in_store(store, rank).is_some_and(|it| it == name))
+        Ok(match saved.job {
+            Some(other) if other != job => empty,
+            _ if saved.seeds == empty.seeds => Bookmark { job: empty.job, ..saved },
+            _ => Bookmark { taken: saved.taken, ..empty },
+        })
     }
 
     pub fn write(&self, store: &Path, machine: &str) -> io::Result<()> {

@@ -4,18 +4,15 @@ use super::args::{Args, Place};
 use super::nesting::{self, OUTERMOST, forget_outer_settings, note_own_settings};
 use super::port::SeedPort;
 use super::process::{self, Descendants, ENDING, HURRY};
-use super::store::{TemporaryStore, given_settings};
-use anyhow::{Context, Result, ensure};
+use super::store::{TemporaryStore, given_settings, lock, quoted};
+use anyhow::{Context, Result, bail, ensure};
 use coscatter::Key;
-use coscatter::observe::{
-    self, EARLIER_CLOSES, LaunchMarks, TEMPORARY_STORE, earlier_closes, launch_variable,
-};
+use coscatter::observe::{self, LaunchedJob, TEMPORARY_STORE};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTSTP};
 use signal_hook::iterator::Signals;
 use std::env;
-use std::fs;
-use std::path::Path;
+use std::fs::{self, File};
 use std::process::{Command, ExitCode, ExitStatus};
 use std::time::{Duration, Instant};
 
@@ -44,12 +41,12 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     supervisor.envs(args.resize.then_some(("COSCATTER_RESIZE", "yes")));
     supervisor.envs(args.ports.as_ref().map(|ports| ("COSCATTER_PORTS", ports)));
     supervisor.envs(args.interface.as_ref().map(|interface| ("COSCATTER_INTERFACE", interface)));
-    // By this a rank sees whether its script has changed the folder. Only shells keep it up to date.
-    let named = env::var_os("PWD").and_then(|it| fs::canonicalize(it).ok());
-    supervisor.envs(env::current_dir().ok().filter(|it| Some(it) != named.as_ref()).map(|it| ("PWD", it)));
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
-    let store = settle_store(args, &mut supervisor)?;
+    let job = settle_job(args, place, &mut supervisor)?;
+    // The permit is for rank 0 alone.
+    let has_rank_0 = place.first_rank == 0 && !place.is_spare;
+    let (store, _lock) = settle_store(args, &job, has_rank_0, &mut supervisor)?;
     // The printed command gives the default store as an option, and it is this launch's own all the same.
     let is_resumed =
         args.store.as_ref().is_some_and(|it| env::var_os(TEMPORARY_STORE).is_some_and(|own| own == *it));
@@ -58,12 +55,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
     let root =
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;
-    let marks = marks(args, place, store.is_none().then_some(&root));
-    supervisor.envs([launch_variable(place.size, &root), marks.variable()]);
-    let is_temporary =
-        env::var_os(TEMPORARY_STORE).is_some_and(|it| observe::is_temporary(&root, it.as_ref()));
-    let closes = (store.is_some() || is_temporary).then(|| earlier_closes(&root)).flatten();
-    supervisor.env_remove(EARLIER_CLOSES).envs(closes.map(|it| (EARLIER_CLOSES, it)));
+    supervisor.envs([job.variable(&root)]);
     supervisor.args(env::args_os().skip(2));
     let outermost = nesting::outermost_store();
     let is_outermost = outermost.is_none() && (store.is_some() || is_resumed);
@@ -72,7 +64,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         nesting::leave_note(
             &outermost,
             store,
-            &store.how_to_resume(&given_settings(), env::args_os().skip(2)),
+            &store.how_to_resume(&job.id, &given_settings(), env::args_os().skip(2)),
         )
     });
 
@@ -90,7 +82,8 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         if is_outermost {
             nesting::clean_up_inner_stores(&root).into_iter().for_each(crate::complain);
         }
-        if let Some(advice) = store.and_then(|store| store.advice(&given_settings(), env::args_os().skip(2)))
+        if let Some(advice) =
+            store.and_then(|store| store.advice(&job.id, &given_settings(), env::args_os().skip(2)))
         {
             crate::complain(advice);
         }
@@ -98,10 +91,29 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     Ok(process::exit_code(status).into())
 }
 
-fn marks(args: &Args, place: Place, named_store: Option<&Path>) -> LaunchMarks {
-    let (first, ranks) = (place.first_rank as usize, if place.is_spare { 0 } else { place.ranks as usize });
-    let marks = LaunchMarks::here(first..first + ranks, place.size as usize, named_store);
-    args.replace.into_iter().fold(marks, LaunchMarks::replacing)
+/// A launcher with all the ranks draws an id, unless it is given one.
+fn settle_job(args: &Args, place: Place, supervisor: &mut Command) -> Result<LaunchedJob> {
+    let given =
+        args.job.clone().or_else(|| env::var("COSCATTER_JOB").ok()).filter(|it| !it.trim().is_empty());
+    if given.is_none() && place.is_partial() {
+        let store =
+            args.store.clone().or(env::var_os("COSCATTER_STORE").filter(|it| !it.is_empty()).map(Into::into));
+        if let Some(id) = store.as_deref().and_then(observe::job_in_store) {
+            bail!(
+                "a job on several machines needs its id. To resume the one in this store, add --job {}",
+                quoted(id)
+            );
+        }
+        bail!(
+            "a job on several machines needs the same id on each. For a new job, run JOB=$(coscatter new{}) once on rank 0's \
+             machine, and add --job $JOB to every launcher and spare",
+            store.map_or(String::new(), |it| format!(" {}", quoted(it)))
+        );
+    }
+    let is_drawn = given.is_none();
+    let id = given.map_or_else(|| coscatter::new_job(None), |id| Ok(id.trim().into()))?;
+    supervisor.env("COSCATTER_JOB", &id);
+    Ok(LaunchedJob { id, is_drawn, size: place.size as usize, is_whole: !place.is_partial() })
 }
 
 /// The ranks inherit the raised limit, and need it for their sockets.
@@ -156,17 +168,29 @@ fn settle_key(args: &Args, place: Place, supervisor: &mut Command) -> Result<()>
 }
 
 /// The launcher owns the default store, because it must outlive a rank that is restarted.
-fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<TemporaryStore>> {
+fn settle_store(
+    args: &Args,
+    job: &LaunchedJob,
+    has_rank_0: bool,
+    supervisor: &mut Command,
+) -> Result<(Option<TemporaryStore>, Option<File>)> {
     if let Some(store) = &args.store {
         supervisor.env("COSCATTER_STORE", std::path::absolute(store)?);
     } else if !is_set("COSCATTER_STORE") {
-        let store = TemporaryStore::create()?;
+        let (store, lock) = match has_rank_0.then(|| TemporaryStore::find(&job.id)).flatten() {
+            Some((store, lock)) => (store, Some(lock)),
+            None => {
+                let store = TemporaryStore::create(job.is_drawn.then_some(&job.id))?;
+                let lock = lock(&store.0);
+                (store, lock)
+            }
+        };
         supervisor.env("COSCATTER_STORE", &store.0).env(TEMPORARY_STORE, &store.0);
         supervisor.args(given_settings().iter().map(|name| format!("--given={name}")));
         supervisor.arg("--temporary").arg(&store.0);
-        return Ok(Some(store));
+        return Ok((Some(store), lock));
     }
-    Ok(None)
+    Ok((None, None))
 }
 
 /// Passes signals to the supervisor until it ends, and says how it ended.

@@ -3,7 +3,7 @@
 //! No process can clean up after its own SIGKILL, so there are two, and each cleans up after the other:
 //!
 //! ```text
-//! launcher          what the user started: settles seeds, key and store, and passes signals down
+//! launcher          what the user started: settles id, seeds, key and store, and passes signals down
 //! └─ supervisor     in a session of its own: starts, restarts and ends the ranks, labels their output
 //!    └─ rank ...    each in a process group of its own
 //! ```
@@ -19,8 +19,8 @@ mod process;
 mod standby;
 mod store;
 mod supervisor;
-mod vetting;
 
 pub use args::{Args, SuperviseArgs};
 pub use launcher::launch;
+pub use store::TemporaryStore;
 pub use supervisor::supervise;

@@ -5,14 +5,16 @@
 use super::args::Args;
 use super::bookmark::Bookmark;
 use super::output::Output;
+use super::store::quoted;
 use anyhow::{Result, bail, ensure};
 use coscatter::observe::{
-    Cause, Courier, Duty, Ending, Leaseholder, Note, Offer, Process, Purpose, Reply, Verdict, name_ranks,
+    Cause, Courier, Duty, Ending, Leaseholder, Note, Offer, Process, Purpose, Reply, Verdict, job_in_store,
+    name_ranks,
 };
 use coscatter::{Config, Rank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 /// How often it looks for replies, or else only for its ranks' notes.
@@ -34,8 +36,8 @@ const NO_THIRD_COPIES: &str =
     "another host could not store third copies of these ranks' blocks, so they stay where they were";
 const NO_RETURN: &str = "this machine's ranks have not all returned. Make room on the other hosts, and run this command \
     again; or, to move without third copies, first end the launcher that has those ranks";
-const OTHER_SEEDS: &str = "the job that answers has other --seeds, and takes in no rank of this machine. Give the same \
-    list as its machines have; if none of those hosts is left in it, add --via";
+const OTHER_JOB: &str = "the ranks that answer at the seeds are of another job, and are passed over. To serve that one, \
+    give its id as --job";
 
 /// Which further ranks a launcher would take.
 #[derive(PartialEq)]
@@ -65,10 +67,6 @@ pub struct Standby<'a> {
     own: Vec<Rank>,
     store: PathBuf,
     bookmark: Bookmark,
-    /// That of the commits which the machine had in the stores of its taken ranks, when this launcher began.
-    history: Option<u64>,
-    /// The taken ranks that may have commits in their stores, and have not joined since they last stopped.
-    unresumed: BTreeSet<Rank>,
     config: Config,
     machine: String,
     output: &'a Output,
@@ -97,19 +95,6 @@ pub struct Standby<'a> {
     /// The last reason for waiting that it has given.
     said: String,
     has_met: bool,
-    /// As a spare, it is known to be this job's.
-    is_vetted: bool,
-}
-
-/// A state that can't be read may have some.
-fn may_have_commits(history: &std::io::Result<Option<u64>>) -> bool {
-    !matches!(history, Ok(None))
-}
-
-/// The world of the taken ranks' commits. A script or the program may name it too, so their stores must bear the launcher out.
-fn world_of_commits(config: &Config, courier: &Courier, bookmark: &Bookmark, store: &Path) -> Option<u64> {
-    let name = config.world.as_deref().filter(|it| bookmark.is_of_world(store, it))?;
-    Some(courier.digest_of_world(name))
 }
 
 impl<'a> Standby<'a> {
@@ -122,9 +107,10 @@ impl<'a> Standby<'a> {
     ) -> Result<Standby<'a>> {
         let store = PathBuf::from(std::env::var_os("COSCATTER_STORE").unwrap_or_default());
         let seeds = std::env::var("COSCATTER_SEEDS").unwrap_or_default();
-        let mut bookmark = Bookmark::read(&store, &machine, &seeds).unwrap_or_else(|error| {
+        let job = std::env::var("COSCATTER_JOB").unwrap_or_default();
+        let mut bookmark = Bookmark::read(&store, &machine, &job, &seeds).unwrap_or_else(|error| {
             output.note(format_args!("cannot read which ranks this machine had taken over: {error}"));
-            Bookmark::new(&seeds)
+            Bookmark::new(&job, &seeds)
         });
         // Its name may go too, while the option stays in a script.
         let mut via = Config::default();
@@ -135,14 +121,18 @@ impl<'a> Standby<'a> {
         bookmark.reserve_seeds.append(&mut via.seeds);
         // A bad setting shows now, and not when the spare is needed.
         let config = Config::from_env_knowing(&bookmark.reserve_seeds)?;
+        if let Some(other) = job_in_store(&store).filter(|it| args.spare && *it != job) {
+            bail!(
+                "this spare's store has the job `{other}`. To serve that one, give --job {}. Otherwise give it an empty store",
+                quoted(&other)
+            );
+        }
         let mut courier = Courier::new(&config)?;
         if !args.spare {
             courier.follow_next_job();
         }
         let began = Instant::now();
-        let history = bookmark.history(&store);
         let mut leases = Leaseholder::new(courier.launchers_offer(args.ranks), machine.clone());
-        leases.set_world(world_of_commits(&config, &courier, &bookmark, &store));
         courier.add_seeds(&bookmark.reserve_seeds);
         courier.add_seeds(&bookmark.voters);
         let ranks = Vec::from_iter(own.iter().map(|it| it.0));
@@ -152,11 +142,8 @@ impl<'a> Standby<'a> {
             .filter(|it| !ranks.contains(&it.rank()))
             .for_each(|it| leases.inherit(it.clone()));
         let is_here = |seed: &SocketAddr| UdpSocket::bind((seed.ip(), 0)).is_ok();
-        let inherited = leases.offer().stopped.iter().map(Process::rank);
         Ok(Standby {
-            unresumed: inherited.filter(|_| may_have_commits(&history)).collect(),
             is_meeting_place: !bookmark.reserve_seeds.is_empty() || config.seeds.iter().any(is_here),
-            is_vetted: !bookmark.taken.is_empty(),
             addresses: BTreeMap::new(),
             taken_back: BTreeMap::new(),
             leases,
@@ -166,7 +153,6 @@ impl<'a> Standby<'a> {
             own: ranks,
             store,
             bookmark,
-            history: history.unwrap_or_default(),
             absence: None,
             has_closed: false,
             outrun: Vec::new(),
@@ -249,9 +235,8 @@ impl<'a> Standby<'a> {
 
     /// Whether it has anything to say to the job.
     fn is_active(&self) -> bool {
-        let Offer { taken, stopped, retaken, has_commits, .. } = self.leases.offer();
+        let Offer { taken, stopped, retaken, .. } = self.leases.offer();
         self.role != Role::Full
-            || *has_commits
             || !taken.is_empty()
             || !stopped.is_empty()
             || !retaken.is_empty()
@@ -281,21 +266,11 @@ impl<'a> Standby<'a> {
                 self.members.insert(rank, Process::Member(rank, name));
                 self.leases.note_joined(rank);
                 self.taken_back.remove(&rank);
-                self.unresumed.remove(&rank);
                 if !self.own.contains(&rank) {
                     self.change_bookmark(|it| _ = it.taken.insert(rank, Process::Member(rank, name)));
                 }
             }
             Note::Superseded(rank) => _ = self.running.remove(&rank),
-        }
-    }
-
-    /// The process of `rank` has crashed, and the next is about to start.
-    pub fn note_restart(&mut self, rank: Rank) {
-        let is_taken = self.bookmark.taken.contains_key(&rank) && !self.own.contains(&rank);
-        if is_taken && !self.has_closed && may_have_commits(&self.bookmark.history(&self.store)) {
-            self.unresumed.insert(rank);
-            self.leases.set_world(world_of_commits(&self.config, &self.courier, &self.bookmark, &self.store));
         }
     }
 
@@ -355,8 +330,6 @@ impl<'a> Standby<'a> {
             }
             self.update_role();
             self.leases.set_purpose(if takes_more { self.purpose() } else { Purpose::Watch });
-            let is_due = |rank: &Rank| self.running.contains(rank) || self.leases.has_stopped(*rank);
-            self.leases.set_has_commits(self.unresumed.iter().any(is_due));
             if !self.is_active() {
                 break None;
             }
@@ -411,7 +384,6 @@ impl<'a> Standby<'a> {
         let idle = if self.awaits_successor() { Purpose::TakeBack } else { Purpose::Watch };
         match &self.role {
             _ if Instant::now() < self.rests_until => Purpose::Watch,
-            Role::Spare if !self.is_vetted => Purpose::Watch,
             Role::Spare => Purpose::Spare,
             Role::Own(_) => Purpose::Return(self.unstarted()),
             Role::Absorber => own().map_or(idle, Purpose::Absorb),
@@ -459,7 +431,6 @@ impl<'a> Standby<'a> {
                 Change::Start(vec![rank])
             }
             Duty::LetGo(rank) => {
-                self.unresumed.remove(&rank);
                 self.change_bookmark(|it| _ = it.taken.remove(&rank));
                 return None;
             }
@@ -480,20 +451,7 @@ impl<'a> Standby<'a> {
             return Ok(self.start_own(|_| true));
         }
         self.note_absence(reply);
-        if is_spare {
-            super::vetting::demand_history(reply, self.args, self.history)?;
-        } else if self.history.take_if(|ours| reply.history.is_some_and(|it| it.0 != *ours)).is_some() {
-            // That job has no say in the note, which the one in the store needs to resume.
-            self.leases.forget_stopped();
-        }
-        if is_spare && !self.is_vetted {
-            self.is_vetted = super::vetting::is_spare_of(reply, self.args, &self.config)?;
-        }
-        if is_spare
-            && self.is_vetted
-            && reply.history.is_some()
-            && !std::mem::replace(&mut self.has_met, true)
-        {
+        if is_spare && reply.history.is_some() && !std::mem::replace(&mut self.has_met, true) {
             self.output.note(format_args!("this spare has met the job, and waits for a host to be lost"));
         }
         self.leases.hear(self.began.elapsed(), sent - self.began, reply);
@@ -534,8 +492,7 @@ impl<'a> Standby<'a> {
             | Verdict::NoVacancy
             | Verdict::Undecided
             | Verdict::Polling
-            | Verdict::OtherSeeds
-            | Verdict::OtherWorld
+            | Verdict::OtherJob
             | Verdict::Draining(_) => return Ok(None),
         };
         if reason != self.said {
@@ -562,9 +519,9 @@ impl<'a> Standby<'a> {
             self.note_absence(&reply);
         }
         self.absence = self.absence.map(|it| it + turn);
-        if self.courier.has_met_only_other_seeds() && self.said != OTHER_SEEDS {
-            self.output.note(OTHER_SEEDS);
-            self.said = OTHER_SEEDS.into();
+        if self.courier.has_met_only_other_job() && self.args.spare && self.said != OTHER_JOB {
+            self.output.note(OTHER_JOB);
+            self.said = OTHER_JOB.into();
         }
         let has_ended = self.courier.seems_ended() && self.silence > LAST_CALL;
         let is_silent = self.silence >= self.config.join_timeout;
@@ -588,7 +545,7 @@ impl<'a> Standby<'a> {
             }
             Role::Spare => ensure!(
                 !is_silent,
-                "no rank of the job has answered this spare within COSCATTER_JOIN_TIMEOUT; it needs the job's seeds and key"
+                "no rank of the job has answered this spare within COSCATTER_JOIN_TIMEOUT; it needs the job's seeds and key, and its id"
             ),
             Role::Own(_) => {
                 let is_unasked = match self.courier.voters() {

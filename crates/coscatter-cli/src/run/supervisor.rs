@@ -6,12 +6,12 @@ use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::standby::{Change, Standby};
-use super::store::TemporaryStore;
+use super::store::{TemporaryStore, advice_for_named_store};
 use anyhow::{Context, Result};
 use coscatter::Rank;
 use coscatter::observe::{
-    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Ledger, Logbook, Note, known_seeds_variable, name_ranks,
-    remove_stale_ids,
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchedJob, Ledger, Logbook, Note, known_seeds_variable,
+    name_ranks, remove_stale_ids,
 };
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
@@ -48,6 +48,7 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     let mut job = Job::new(&args.run, &output)?;
     let (code, was_asked_to_stop) = (job.run(&signals, launcher_lives), job.is_asked_to_stop);
     drop(job);
+    let job = LaunchedJob::of_launcher().context("the launcher has named no job")?;
     drop(descendants);
     remove_stale_ids();
     if let Some(ours) =
@@ -57,7 +58,10 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     }
     if let Some(store) = args.temporary.clone().map(TemporaryStore) {
         let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
-        store.advice(&args.given, arguments).into_iter().for_each(|advice| output.note(advice));
+        store.advice(&job.id, &args.given, arguments).into_iter().for_each(|advice| output.note(advice));
+    } else if code != 0 && job.is_drawn {
+        let arguments = env::args_os().skip(3);
+        advice_for_named_store(arguments).into_iter().for_each(|advice| output.note(advice));
     }
     // Without a launcher no signal could end the wait, so it has a limit. It can't be none: the advice is the last line.
     // A first request to stop gives the reader the same time.
@@ -454,7 +458,6 @@ impl<'a> Job<'a> {
         } else if restartable && restarts < limit {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
-            self.standby.iter_mut().for_each(|it| it.note_restart(Rank(rank)));
             self.kill_strays_of(rank);
             if self.start(Incarnation { rank, restarts }) {
                 return;
@@ -503,6 +506,8 @@ impl<'a> Job<'a> {
         let mut command = Command::new(&self.args.program[0]);
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
+        // The ranks have it in `LAUNCH`, where the other jobs of their scripts do not look.
+        command.env_remove("COSCATTER_JOB");
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
         command
             .env_remove(Logbook::VARIABLE)

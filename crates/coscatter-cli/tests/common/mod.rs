@@ -27,6 +27,12 @@ pub fn run(options: &str) -> Command {
     command
 }
 
+/// As a batch script does it: the id of the job that was made in `store`, or else of a new one.
+pub fn job_in(store: &std::path::Path) -> String {
+    let made = std::fs::read_to_string(store.join("job-id"));
+    made.map_or_else(|_| coscatter::new_job(Some(store)).unwrap(), |id| id.trim().into())
+}
+
 /// A launcher that is running. Dropping it kills the job.
 pub struct Job {
     child: Child,

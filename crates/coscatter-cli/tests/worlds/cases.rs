@@ -2,7 +2,7 @@
 
 use super::*;
 
-const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
+const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c named $c; done";
 
 const UNCLOSED: &str = "this process has used this world's name";
 
@@ -41,7 +41,8 @@ fn no_sum_is_wrong_up_to_the_end_of_a_script_whose_rank_dies_before_it_joins() {
 #[test]
 fn a_rank_that_ends_before_its_first_call_does_not_take_its_next_case_into_the_others_first() {
     // On that input the program panics, with the same command line as on any other.
-    let text = OWN_STORES.replace("case_ $c", "case_ $([ $c$RANK = 11 ] && echo bad || echo $c)");
+    let text =
+        OWN_STORES.replace("named $c", "COSCATTER_WORLD=$c case_ $([ $c$RANK = 11 ] && echo bad || echo $c)");
     for launcher in ["true", SCRIPT_UNDER_SRUN] {
         let (home, text) = (tempdir().unwrap(), format!("{launcher}; {text}"));
         assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_NAME);
@@ -79,18 +80,50 @@ fn ranks_that_have_all_given_up_a_case_join_in_the_next_whatever_their_arguments
 
 #[test]
 fn a_rank_whose_script_passes_over_a_case_does_not_take_the_next_into_the_others_first() {
-    let jobs = [
-        "COSCATTER_STORE=$HOME/$c case_ $c",
-        "case_ $c $c",
-        "named $c",
-        "(mkdir -p ~/$c; cd ~/$c; case_ $c)",
-    ]
-    .map(|case| {
-        let (home, text) =
-            (tempdir().unwrap(), format!("for c in 1 10; do [ $c$RANK = 11 ] || {case}; done"));
-        (Job::start(&mut script("-n 3", home.path(), "", &text)), home)
-    });
-    jobs.into_iter().for_each(|(job, _home)| assert_kept_apart(job, ANOTHER_NAME));
+    let (home, text) = (tempdir().unwrap(), "for c in 1 10; do [ $c$RANK = 11 ] || named $c; done");
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", text)), ANOTHER_NAME);
+}
+
+#[test]
+fn only_the_process_that_a_launcher_has_started_joins_without_a_name() {
+    let program = "\"$0\" --exact rank --ignored --nocapture";
+    // Its parent has ended, so it has been adopted: under `coscatter run` by the very parent of the ranks.
+    let detached = |how| {
+        format!(
+            "( {how} sh -c 'until [ -e ~/go-$RANK ]; do sleep 0.05; done; exec {program}' \"$0\" | tee ~/out-$RANK & ); \
+             touch ~/go-$RANK; until grep -qs case: ~/out-$RANK; do sleep 0.05; done"
+        )
+    };
+    let own_group = format!(
+        "bash -c 'set -m; (until [ -e ~/go-$RANK ]; do sleep 0.05; done; exec {program} >~/out-$RANK) &' \"$0\"; \
+         touch ~/go-$RANK; until grep -s case: ~/out-$RANK; do sleep 0.05; done"
+    );
+    for launcher in ["true", SCRIPT_UNDER_SRUN, SCRIPT_UNDER_TORCHRUN] {
+        let start = |text: &str| {
+            let text = format!(
+                "{launcher}; unset COSCATTER_WORLD; export COSCATTER_DURABILITY=bare INPUT=1; {text}"
+            );
+            Job::start(&mut script("-n 2", tempdir().unwrap().path(), "", &text)).wait()
+        };
+        let children = [
+            "case_ 1; true".into(),
+            format!("timeout 60 {program}; true"),
+            detached("setsid"),
+            own_group.clone(),
+        ];
+        // Here it is our supervisor that adopts orphans, and not the first process, so the pretend agent can't be told from it.
+        for text in &children[..if launcher == SCRIPT_UNDER_TORCHRUN { 2 } else { 4 }] {
+            let ended = start(text);
+            let refusals = results(&ended).iter().filter(|it| it.contains("COSCATTER_WORLD=main")).count();
+            assert_eq!((refusals, results(&ended).len()), (2, 2), "{text}: {ended:?}");
+        }
+        let one_wrapped =
+            format!("[ $RANK = 0 ] || exec {program}; COSCATTER_WORLD=main timeout 60 {program}; true");
+        for text in [format!("exec env nice {program}"), one_wrapped] {
+            let ended = start(&text);
+            assert_eq!(results(&ended), ["1 right"], "{text}: {ended:?}");
+        }
+    }
 }
 
 /// Its agent has no name to know it by. Nor is it the script, which it may start again.
@@ -140,17 +173,14 @@ fn a_crashed_ranks_next_case_that_nothing_tells_from_the_last_is_refused() {
 }
 
 #[test]
-fn ranks_with_their_own_arguments_are_told_to_name_their_world_and_then_run_case_after_case() {
+fn ranks_with_their_own_arguments_run_case_after_case() {
     let home = tempdir().unwrap();
-    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", "case_ 1 $RANK")), "COSCATTER_WORLD");
     for launcher in ["true", SCRIPT_UNDER_SRUN] {
-        for name in ["COSCATTER_WORLD", "COSCATTER_JOB=sweep COSCATTER_WORLD"] {
-            let text = format!(
-                "{launcher}; for c in 1 10 100; do {name}=$c COSCATTER_STORE=$(mktemp -d) case_ $c $RANK; done"
-            );
-            let ended = Job::start(&mut script("-n 3", home.path(), "", &text)).wait();
-            assert_eq!(results(&ended), ["1 right", "10 right", "100 right"], "{ended:?}");
-        }
+        let text = format!(
+            "{launcher}; for c in 1 10 100; do COSCATTER_WORLD=$c COSCATTER_STORE=$(mktemp -d) case_ $c $RANK; done"
+        );
+        let ended = Job::start(&mut script("-n 3", home.path(), "", &text)).wait();
+        assert_eq!(results(&ended), ["1 right", "10 right", "100 right"], "{ended:?}");
     }
 }
 
@@ -158,7 +188,10 @@ fn ranks_with_their_own_arguments_are_told_to_name_their_world_and_then_run_case
 fn a_launcher_inside_a_rank_is_no_part_of_its_own_ranks_scripts() {
     let inner =
         format!("{} run -n 2 -- \"$0\" --exact rank --ignored --nocapture", env!("CARGO_BIN_EXE_coscatter"));
-    let (home, text) = (tempdir().unwrap(), format!("cd ~; for c in 1 10; do INPUT=$c {inner}; done"));
+    let (home, text) = (
+        tempdir().unwrap(),
+        format!("cd ~; unset COSCATTER_WORLD; for c in 1 10; do INPUT=$c {inner}; done"),
+    );
     let ended = Job::start(&mut script("-n 1", home.path(), "", &text)).wait();
     assert_eq!(results(&ended), ["1 right", "10 right"], "{ended:?}");
 }
@@ -171,21 +204,22 @@ fn with_own_shm(options: &str, at: &str, text: &str) -> Option<Ended> {
 }
 
 #[test]
-fn a_script_that_cannot_record_its_ids_joins_nothing_and_a_program_without_one_needs_no_record() {
+fn a_script_that_cannot_record_its_ids_joins_nothing_and_coscatter_run_keeps_the_records_itself() {
     for options in ["ro", "nr_inodes=1"] {
-        for launcher in ["true", SCRIPT_UNDER_SRUN] {
-            let Some(ended) = with_own_shm(options, "1:1:join:die", &format!("{launcher}; {OWN_STORES}"))
-            else {
-                return;
-            };
-            assert_eq!(results(&ended).len(), 5, "{ended:?}");
-            assert!(
-                results(&ended).iter().all(|it| it.contains("refused: recording in /dev/shm")),
-                "{ended:?}"
-            );
-        }
-        let text = "export INPUT=1; exec \"$0\" --exact rank --ignored --nocapture";
-        assert_eq!(results(&with_own_shm(options, "", text).unwrap()), ["1 right"]);
+        let Some(ended) =
+            with_own_shm(options, "1:1:join:die", &format!("{SCRIPT_UNDER_SRUN}; {OWN_STORES}"))
+        else {
+            return;
+        };
+        assert_eq!(results(&ended).len(), 5, "{ended:?}");
+        assert!(results(&ended).iter().all(|it| it.contains("refused: recording in /dev/shm")), "{ended:?}");
+        let text = format!("{}; only 1", bare_under_srun());
+        assert_eq!(results(&with_own_shm(options, "", &text).unwrap()), ["1 right"]);
+        let ended = with_own_shm(options, "", "case_ 1; case_ 10; true").unwrap();
+        assert_eq!(
+            (ended.stdout.matches("1 right").count(), ended.stdout.matches(USED_NAME).count()),
+            (1, 3)
+        );
     }
 }
 
@@ -193,7 +227,9 @@ fn a_script_that_cannot_record_its_ids_joins_nothing_and_a_program_without_one_n
 fn the_records_need_no_room_and_end_with_the_launch() {
     let fill = "[ $RANK = 0 ] && { cat /dev/zero >/dev/shm/filler; touch ~/full; }; \
                 until [ -e ~/full ]; do sleep 0.05; done";
-    let text = format!("{fill}; {OWN_STORES}; ls /dev/shm | grep -q coscatter-id && echo recorded");
+    let text = format!(
+        "{SCRIPT_UNDER_SRUN}; {fill}; {OWN_STORES}; ls /dev/shm | grep -q coscatter-id && echo recorded"
+    );
     let Some(ended) = with_own_shm("size=4k", "", &text) else { return };
     assert_eq!(results(&ended), ["1 right", "10 right"], "{ended:?}");
     assert!(ended.stdout.contains("recorded") && !ended.stdout.contains("coscatter-id"), "{ended:?}");
@@ -234,12 +270,10 @@ fn a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into
 fn no_sum_is_wrong_up_to_the_end_of_a_restarted_script_that_has_lost_its_stores() {
     let text = format!("[ $COSCATTER_RESTARTS = 1 ] && export COSCATTER_JOIN_TIMEOUT=5s; {LOSES_STORES}");
     for at in ["10:1:step:die", "10:0:join:die"] {
-        for text in [&text, &text.replace("named $c $COSCATTER_RANK", "case_ $c")] {
-            let (home, options) = (tempdir().unwrap(), "-n 3 --hosts 3 --max-restarts 1 --grace 0s");
-            let ended = Job::start(&mut script(options, home.path(), at, text)).wait();
-            let results = Vec::from_iter(results(&ended).into_iter().map(|it| it.split(':').next()));
-            assert_eq!(results, [Some("1 right"), Some("1 refused")], "{ended:?}");
-        }
+        let (home, options) = (tempdir().unwrap(), "-n 3 --hosts 3 --max-restarts 1 --grace 0s");
+        let ended = Job::start(&mut script(options, home.path(), at, &text)).wait();
+        let results = Vec::from_iter(results(&ended).into_iter().map(|it| it.split(':').next()));
+        assert_eq!(results, [Some("1 right"), Some("1 refused")], "{ended:?}");
     }
 }
 
@@ -248,7 +282,7 @@ fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into
     let cases = [("10:2:step:die", ANOTHER_NAME, 14_009), ("10:2:join:die", ANOTHER_NAME, 14_010)];
     for (at, cause, port) in cases {
         let home = tempdir().unwrap();
-        let options = shared(&home, port);
+        let options = format!("{} --job {}", shared(&home, port), common::job_in(home.path()));
         let machine = |node| {
             let options = format!("-n 1 --nodes 3 --node {node} {options}");
             Job::start(&mut script(&options, home.path(), at, LOSES_STORES))
@@ -274,9 +308,9 @@ fn a_restarted_script_that_skips_its_finished_cases_goes_on_with_any_disk_and_ar
 #[test]
 fn a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of_the_last_case() {
     // Rank 0 gives the first case up, and is killed after the second, which it then runs again.
-    let text = "if [ $COSCATTER_RANK = 1 ]; then case_ 1 1; until [ -e ~/late ]; do sleep 0.05; done; \
-                elif [ $COSCATTER_RESTARTS = 0 ]; then COSCATTER_JOIN_TIMEOUT=1s case_ 1 1; touch ~/late; fi; \
-                case_ 10 10; [ $COSCATTER_RANK$COSCATTER_RESTARTS = 00 ] && kill -9 $$; case_ 100 100";
+    let text = "if [ $COSCATTER_RANK = 1 ]; then named 1 1; until [ -e ~/late ]; do sleep 0.05; done; \
+                elif [ $COSCATTER_RESTARTS = 0 ]; then COSCATTER_JOIN_TIMEOUT=1s named 1 1; touch ~/late; fi; \
+                named 10 10; [ $COSCATTER_RANK$COSCATTER_RESTARTS = 00 ] && kill -9 $$; named 100 100";
     let home = tempdir().unwrap();
     let options = "-n 2 --hosts 2 --max-restarts 1";
     let mut command = script(options, home.path(), "1:1:join:die", text);
@@ -309,9 +343,7 @@ fn a_rank_that_runs_a_case_again_after_a_crash_does_not_join_one_that_tries_the_
 
 #[test]
 fn a_script_that_repeats_a_case_after_its_close_does_not_join_the_others_next() {
-    for (launcher, case) in
-        [("true", "case_ $c $c"), (&bare_under_srun(), "case_ $c $c"), ("true", "named $c $c$RANK")]
-    {
+    for (launcher, case) in [("true", "named $c"), (&bare_under_srun(), "named $c")] {
         let text = format!("for c in 1 10; do {case} || COSCATTER_RESTARTS=1 {case}; done");
         let home = tempdir().unwrap();
         let mut job =

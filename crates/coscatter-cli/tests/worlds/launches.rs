@@ -13,41 +13,34 @@ fn a_second_launcher_of_all_ranks_takes_none_from_the_first() {
     eventually("one of them gives up", || second.has_ended() || first.stderr().contains("rank 1 ended"));
     std::fs::remove_file(mark).unwrap();
     assert_eq!(results(&first.wait()), ["1 right"]);
-    assert_refused(next_result(&mut second), 10, "launched as another job");
+    assert_refused(next_result(&mut second), 10, "of another job");
 }
 
 #[test]
-fn the_next_launch_on_a_lost_machine_takes_its_ranks_only_as_a_declared_replacement() {
+fn the_next_case_on_a_lost_machine_takes_no_rank_and_the_jobs_id_does_from_any_store_folder_and_allocation() {
     let home = tempdir().unwrap();
-    let options = shared(&home, 14_041);
+    let (options, job) = (shared(&home, 14_041), common::job_in(&home.path().join("first")));
     let machine = |node, more: &str, input| {
         let options = format!("-n 1 --nodes 3 --node {node} {options} {more}");
         let mut command = script(&options, home.path(), "1:2:step:die", &format!("only {input}"));
-        command.current_dir(&home).env("SLURM_JOB_ID", "1");
+        command.current_dir(&home).env("SLURM_JOB_ID", "1").env("COSCATTER_JOB", &job);
         command
     };
     let [owner, _other] = [0, 1].map(|node| Job::start(&mut machine(node, "--store first", 1)));
     assert_eq!(Job::start(&mut machine(2, "--store lost", 1)).wait().code, Some(137));
     std::fs::remove_dir_all(home.path().join("lost")).unwrap();
-    let refuse = |command: &mut Command, cause| {
-        let said = results(&Job::start(command).wait()).concat();
-        assert_refused(said.clone(), 10, cause);
-        said.split(' ').find(|word| word.starts_with("--replace=")).unwrap().to_owned()
-    };
-    let way_in = refuse(&mut machine(2, "--store second", 10), "is still running");
-    refuse(
-        machine(2, "--store ../lost", 10).current_dir(home.path().join("first")),
-        "another working folder",
-    );
-    refuse(machine(2, "--store lost", 10).env("SLURM_JOB_ID", "2"), "another job of the scheduler");
-    let _replacement = Job::start(machine(2, &format!("--store third {way_in}"), 1).env("SLURM_JOB_ID", "2"));
+    let next = format!("--store lost --job {}", common::job_in(&home.path().join("next")));
+    assert_refused(results(&Job::start(&mut machine(2, &next, 10)).wait()).concat(), 10, "of another job");
+    let mut replacement = machine(2, "--store ../third", 1);
+    let _replacement =
+        Job::start(replacement.current_dir(home.path().join("first")).env("SLURM_JOB_ID", "2"));
     assert_eq!(results(&owner.wait()), ["1 right"]);
 }
 
 #[test]
 fn the_same_command_replaces_a_machine_that_has_lost_its_disk() {
     let home = tempdir().unwrap();
-    let options = shared(&home, 14_042);
+    let options = one_job(&home, 14_042);
     let machine = |node| {
         Job::start(&mut script(
             &format!("-n 1 --nodes 3 --node {node} {options}"),
@@ -62,7 +55,7 @@ fn the_same_command_replaces_a_machine_that_has_lost_its_disk() {
 }
 
 #[test]
-fn a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name() {
+fn a_launch_that_its_launcher_does_not_tell_from_others_needs_an_id() {
     let torch = "RANK=$R WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=29500";
     for variables in [
         torch,
@@ -75,31 +68,13 @@ fn a_launch_that_its_launcher_does_not_tell_from_others_needs_a_name() {
         let text = format!(
             "[ $R ] || {{ export R=$RANK; unset RANK COSCATTER_RANK COSCATTER_SIZE LAUNCH_OF_COSCATTER; export {variables}; \
              mkdir ~/$R; cp /bin/sh ~/$R/hydra_pmi_proxy; \
-             exec ~/$R/hydra_pmi_proxy -c 'sh -c \"$SCRIPT\" $0; exit' $0 --control-port n:1; }}; case_ 10; named 1"
+             exec ~/$R/hydra_pmi_proxy -c 'sh -c \"$SCRIPT\" $0; exit' $0 --control-port n:1; }}; named 10; COSCATTER_JOB=tide named 1"
         );
         let ended =
             Job::start(script("-n 2", home.path(), "", &text).env("COSCATTER_DURABILITY", "bare")).wait();
         let (refused, others): (Vec<_>, Vec<_>) =
-            results(&ended).into_iter().partition(|it| it.contains("COSCATTER_WORLD: is needed"));
+            results(&ended).into_iter().partition(|it| it.contains("COSCATTER_JOB: is needed"));
         assert_eq!((refused.len(), others), (2, vec!["1 right"]), "{variables}: {ended:?}");
-    }
-}
-
-#[test]
-fn a_name_for_the_job_does_not_make_its_cases_one_world() {
-    let (home, text) = (tempdir().unwrap(), "export COSCATTER_JOB=sweep; case_ 1 1; case_ 10 10");
-    assert_kept_apart(Job::start(&mut script("-n 2", home.path(), "1:1:join:die", text)), ANOTHER_NAME);
-}
-
-#[test]
-fn a_rank_whose_very_first_case_dies_before_its_join_does_not_take_the_next_to_the_others() {
-    let under_srun = format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare; case_ 1; case_ 10");
-    for text in ["case_ 1; case_ 10", "case_ 1; only 10", &under_srun] {
-        let home = tempdir().unwrap();
-        assert_kept_apart(
-            Job::start(&mut script("-n 2", home.path(), "1:1:join:die", text)),
-            "missed a case",
-        );
     }
 }
 
@@ -141,10 +116,11 @@ fn a_second_join_of_a_process_needs_a_name_since_its_rank_may_have_passed_over_a
     );
 }
 
-/// Both ranks do just what they would do in one case whose inputs differ. See journal/bug-first-join-of-unnamed-cases.md.
+/// Both ranks do just what they would do in one case whose inputs differ. So no rule can tell: it is a limit.
 #[test]
 #[should_panic(expected = "two cases were summed")]
-fn known_issue_a_rank_that_passes_over_the_very_first_of_its_unnamed_cases_takes_the_next_to_the_others() {
+fn within_one_process_a_rank_that_passes_over_the_very_first_of_its_unnamed_cases_takes_the_next_to_the_others()
+ {
     assert_no_wrong_sum(sweep("1 10", "10"));
 }
 
@@ -183,17 +159,4 @@ fn a_ranks_other_worlds_tell_its_launcher_nothing() {
     let text = format!("[ $RANK = 1 ] && only 1; ({TOOL}); {count}; case_ 1; {count}");
     let ended = Job::start(&mut script("-n 2 --max-restarts 1", tempdir().unwrap().path(), "", &text)).wait();
     assert_eq!(results(&ended), ["5 right", "0 joined", "1 right", "1 joined"], "{ended:?}");
-}
-
-#[test]
-fn python_is_python3_but_any_other_name_of_a_program_may_be_another_case() {
-    let start = |home: &TempDir, suffix| {
-        let text = format!(
-            "name=~/python; [ $RANK = 0 ] || name=${{name}}{suffix}; ln -s \"$0\" $name; \
-             INPUT=1 exec $name --exact rank --ignored --nocapture"
-        );
-        Job::start(&mut script("-n 2", home.path(), "", &text))
-    };
-    assert_eq!(results(&start(&tempdir().unwrap(), "3").wait()), ["1 right"]);
-    assert_kept_apart(start(&tempdir().unwrap(), "-deep"), ANOTHER_NAME);
 }

@@ -17,7 +17,9 @@ fn assert_second_refused(ended: &Ended, ranks: usize, cause: &str) {
 #[test]
 fn the_second_case_of_a_loop_is_refused_the_named_store_of_the_first_in_that_launch_and_the_next() {
     let home = tempdir().unwrap();
+    let job = common::job_in(&home.path().join("results"));
     for text in ["named 1; named 10", "named 10; named 1"] {
+        let text = &format!("export COSCATTER_JOB={job}; {text}");
         assert_second_refused(&with_store(2, &home, "", text), 2, "set COSCATTER_WORLD=1.");
     }
 }
@@ -26,11 +28,7 @@ fn the_second_case_of_a_loop_is_refused_the_named_store_of_the_first_in_that_lau
 fn cases_without_names_do_not_share_a_named_store_within_a_launch() {
     let under_srun = format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_STORE=~/results; case_ 1 1; case_ 10 10");
     for (ranks, text) in [(2, "case_ 1 1; case_ 10 10"), (2, &under_srun), (1, "case_ 1; only 10")] {
-        assert_second_refused(
-            &with_store(ranks as u32, &tempdir().unwrap(), "", text),
-            ranks,
-            "an earlier join",
-        );
+        assert_second_refused(&with_store(ranks as u32, &tempdir().unwrap(), "", text), ranks, USED_NAME);
     }
 }
 
@@ -53,21 +51,22 @@ fn the_small_worlds_of_two_ranks_do_not_share_a_named_store() {
              [ $RANK = 0 ] || {{ INPUT=10; until [ -e ~/done ]; do sleep 0.05; done; }}; \
              {how} \"$0\" --exact rank --ignored --nocapture; touch ~/done"
         );
-        assert_second_refused(&with_store(2, &tempdir().unwrap(), "", &text), 1, "@rank-0");
+        assert_second_refused(&with_store(2, &tempdir().unwrap(), "", &text), 1, "set COSCATTER_JOB=");
     }
 }
 
 #[test]
 fn the_tasks_of_a_job_array_do_not_share_a_named_store() {
     let home = tempdir().unwrap();
-    let task = |id: &str| {
-        let options = format!("-n 2 --store {}", home.path().display());
+    let task = |id: &str, more: &str| {
+        let options = format!("-n 2 --store {} {more}", home.path().display());
         let mut command = script(&options, home.path(), "", "only $SLURM_ARRAY_TASK_ID");
         next_result(&mut Job::start(command.env("SLURM_ARRAY_TASK_ID", id)))
     };
-    assert_eq!(task("1"), "1 right");
-    assert_refused(task("10"), 10, "@task-1`");
-    assert_eq!(task("1"), "1 right");
+    assert_eq!(task("1", ""), "1 right");
+    let job = common::job_in(home.path());
+    assert_refused(task("10", ""), 10, &format!("set COSCATTER_JOB={job}."));
+    assert_eq!(task("1", &format!("--job {job}")), "1 right");
 }
 
 #[test]

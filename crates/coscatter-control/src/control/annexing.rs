@@ -80,11 +80,10 @@ impl Control {
     }
 
     /// Those of `stores` that are this job's, and that no rank has.
-    pub(super) fn strays<'a>(&self, mail: &Mail, stores: &'a [OtherStore]) -> Vec<&'a OtherStore> {
+    pub(super) fn strays<'a>(&self, stores: &'a [OtherStore]) -> Vec<&'a OtherStore> {
         let members = self.attempt.iter().flat_map(|it| it.roster.member_infos());
-        let (names, taken) = (self.job_names(mail), BTreeSet::from_iter(members.map(|it| it.store)));
-        let is_stray =
-            |it: &&OtherStore| it.job.is_none_or(|job| names.contains(&job)) && !taken.contains(&it.id);
+        let taken = BTreeSet::from_iter(members.map(|it| it.store));
+        let is_stray = |it: &&OtherStore| it.other_owner.is_none() && !taken.contains(&it.id);
         stores.iter().filter(is_stray).collect()
     }
 
@@ -103,12 +102,13 @@ impl Control {
         if self.emptying == Emptying::Finding {
             return self.lock_vacated(stores);
         }
-        let ((part, parts), mut strays) = (self.share(mail), self.strays(mail, stores));
+        let ((part, parts), mut strays) = (self.share(mail), self.strays(stores));
         // A rank may be on such a store's original or copy. Only rank 0 can tell.
-        let names = self.job_names(mail);
-        strays.extend(stores.iter().filter(|store| {
-            store.job.is_none_or(|job| names.contains(&job)) && store.saved.is_some() && !store.is_locked
-        }));
+        strays.extend(
+            stores
+                .iter()
+                .filter(|store| store.other_owner.is_none() && store.saved.is_some() && !store.is_locked),
+        );
         let Some(attempt) = self.attempt.as_mut().filter(|it| it.step == Step::Find) else { return };
         for store in strays {
             let Ok(saved) = store.saved.as_deref().map(decode_state).transpose() else { continue };

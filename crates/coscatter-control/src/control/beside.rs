@@ -45,7 +45,7 @@ impl Control {
             attempt.last.as_ref().is_none_or(|last| its.history == last.history && its.number >= last.number)
         };
         let cause = self.name_passed_over(mail, attempt.step == Step::Look, is_current);
-        if let Some(cause) = cause.or_else(|| self.name_other_job(mail)) {
+        if let Some(cause) = cause.or_else(|| self.name_other_job()) {
             self.attempt = None;
             self.withdraw(mail.now, cause);
         }
@@ -61,12 +61,6 @@ impl Control {
         }
     }
 
-    /// The ranks of one job may be different programs, each with a name of its own.
-    pub(super) fn job_names(&self, mail: &Mail) -> BTreeSet<u64> {
-        let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
-        claims.map(|claim| claim.job).chain([self.directory.job()]).collect()
-    }
-
     /// Unless the job `is_short` of logs or blocks, only a store that knows more than the job is named.
     fn name_passed_over(
         &self,
@@ -77,11 +71,9 @@ impl Control {
         let member_infos = mail.channels.roster()?.member_infos();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
         let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
-        let names = self.job_names(mail);
         let is_annexed = |id| self.attempt.iter().flat_map(|it| &it.annexed).any(|it| it.store == id);
         let is_passed_over = |store: &&OtherStore| {
-            if store.job.is_some_and(|job| !names.contains(&job)) || (last.is_some() && is_annexed(store.id))
-            {
+            if store.other_owner.is_some() || (last.is_some() && is_annexed(store.id)) {
                 return false;
             }
             // Its epoch can't be read. But a job that has a history in this format has gone on without it.

@@ -30,7 +30,8 @@ use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
     BlockId, CheckpointRecord, CommitState, DiskRequest, Durability, EpochId, Fault, Location, LostStores,
-    Malformed, MemberInfo, OtherStore, Outcome, Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
+    Malformed, MemberInfo, OtherStore, Outcome, Permit, Rank, Roster, Round, Settings, Spec, Stop, Time,
+    Uptime,
 };
 use coscatter_channel::Mail;
 use std::collections::VecDeque;
@@ -114,6 +115,7 @@ pub struct Control {
     custody: Box<Custody>,
     declared: Vec<LostStores>,
     names_store: bool,
+    permit: Permit,
     /// The last ballot heard, and its attempt while that is under way.
     ballot: Ballot,
     attempt: Option<Attempt>,
@@ -139,10 +141,10 @@ pub struct Control {
 }
 
 impl Control {
-    /// `job` is a digest of the job's name. The store has a `location` and a `saved` state, and its blocks have `labels`.
+    /// The store has a `location` and a `saved` state, and its blocks have `labels`.
     pub fn new(
         settings: &Settings,
-        (member_info, job): (MemberInfo, u64),
+        (member_info, permit): (MemberInfo, Permit),
         seeds: Vec<SocketAddr>,
         entropy: u64,
         started: Uptime,
@@ -162,7 +164,7 @@ impl Control {
         let labels = Vec::from_iter(labels.iter().filter_map(|it| Some(read(it)?.0)));
         let (memory, other_labels) = Memory::recall(saved, labels);
         let origin = members.as_ref().map(|it| it.origin(&memory, &location)).unwrap_or_default();
-        let mut directory = Directory::new(member_info, job, seeds);
+        let mut directory = Directory::new(member_info, seeds);
         directory.recalled.extend(members.iter().flat_map(|it| it.recall(started)));
         directory
             .recalled
@@ -192,6 +194,7 @@ impl Control {
             successors: members.map(|it| it.successors).unwrap_or_default(),
             declared: Vec::new(),
             names_store: false,
+            permit: if settings.rank == Rank(0) { permit } else { Permit::Lacking },
             ballot: Ballot::default(),
             attempt: None,
             attempt_at: Time::ZERO,
@@ -217,10 +220,6 @@ impl Control {
 
     pub fn set_world(&mut self, id: coscatter_base::WorldId, is_one_of_several: bool) {
         (self.directory.world.id, self.directory.world.is_one_of_several) = (id, is_one_of_several);
-    }
-
-    pub fn set_command(&mut self, command: Option<coscatter_base::LaunchCommand>) {
-        self.directory.set_command(command);
     }
 
     pub fn set_names_store(&mut self, names_store: bool) {
@@ -364,7 +363,7 @@ impl Control {
     /// `is_settled` is as for [`vacancy_message`](Self::vacancy_message).
     pub fn post(&mut self, mail: &mut Mail, bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) {
         self.directory.world.is_leaving = self.is_leaving();
-        (self.directory.has_results, self.directory.vacant) = (self.has_results(), self.vacant_seats(mail));
+        self.directory.vacant = self.vacant_seats(mail);
         self.directory.handle(
             mail.now,
             bytes,

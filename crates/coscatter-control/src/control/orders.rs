@@ -5,7 +5,7 @@
 use super::{Control, newcomers};
 use crate::history::state::{Blocks, Epoch, EpochConfig, Handover, RecoveryState};
 use crate::recovery::{Attempt, Order, Step};
-use coscatter_base::{Bug, CommitState, Durability, EpochId, Fault, Stop, Time, mix, name_ranks};
+use coscatter_base::{Bug, CommitState, Durability, EpochId, Fault, Permit, Stop, Time, mix, name_ranks};
 
 impl Control {
     /// None if the roll must be called again.
@@ -50,7 +50,6 @@ impl Control {
             Step::MembershipCheck if all.has_epoch_for_all() => {
                 return Some(Order::CallOff(self.rule_on_seats(now, &all)));
             }
-            Step::MembershipCheck if let Some(wait) = self.vacancies.heirs.listen(now, &all, &roster) => wait,
             Step::MembershipCheck => match all.handover(next.clone(), attempt.named()) {
                 Some(handover) => attempt.admit(&all, id, all.last_commit_state()?, Some(handover)),
                 None => all.stragglers(member_infos).map_or(Order::Seal, send_off),
@@ -73,12 +72,17 @@ impl Control {
             Step::Promise if attempt.handover.is_some() => Order::HandOver,
             Step::Promise => adopt().map_or_else(Order::Abort, Order::Install),
             Step::HandOver => return None,
+            // Another rank 0 could finish what another store has installed, and leave this one's permit unspent.
+            Step::Install if attempt.permit == Permit::Unspent => {
+                (attempt.permit, self.permit) = (Permit::Lacking, Permit::Lacking);
+                Order::Install(attempt.epoch_config.clone()?)
+            }
             Step::Install => Order::Start,
         };
         let last = attempt.after_look.as_deref().unwrap_or(&order);
         let heirs = &mut self.vacancies.heirs;
         heirs
-            .ask_for_commits(now, (&all, &roster), last)
+            .ask_for_history(now, &roster, last)
             .or_else(|| heirs.put_off(now, (&all, &roster), last, step == Step::Look))
             .or_else(|| heirs.await_starts(now, (&all, &roster), last))
             .or(Some(order))
@@ -96,6 +100,9 @@ impl Attempt {
     ) -> Order {
         if let Some(stop) = self.other_run(all) {
             return self.refuse(all, stop);
+        }
+        if all.last_epoch().is_none() && self.permit == Permit::Lacking {
+            return self.refuse(all, Stop::NothingToResume);
         }
         let member_infos = self.roster.member_infos();
         let is_stored = member_infos[0].job_config.durability == Durability::Stored;

@@ -4,12 +4,12 @@ use super::{Control, Output, Saver};
 use crate::commit::coordinator::Coordinator;
 use crate::history::inventory::Neighbours;
 use crate::history::state::{Alias, CommitId, EpochConfig, Fence, RecoveryState};
-use crate::membership::directory::Met;
 use crate::membership::fencing::{Claim, Held};
 use crate::recovery::{Attempt, Ballot, Message, News, Order, PendingConfig, Step};
 use coscatter_base::codec::decode;
 use coscatter_base::{
-    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Rank, Roster, Round, Stop, Time,
+    BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Permit, Rank, Roster, Round,
+    Stop, Time,
 };
 use coscatter_channel::{Mail, Topic};
 use std::collections::BTreeSet;
@@ -97,7 +97,7 @@ impl Control {
             .iter_mut()
             .for_each(|coordinator| coordinator.note_member_infos(mail.now, roster.member_infos().iter()));
         let held = claims.iter().map(|claim| Held::new(mail.now, claim.clone())).collect();
-        (self.ballot, self.attempt) = (ballot, Some(Attempt::new(ballot, roster, held)));
+        (self.ballot, self.attempt) = (ballot, Some(Attempt::new(ballot, roster, held, self.permit)));
         self.resave.take_if(|(_, saver)| matches!(saver, Saver::Recovery(..)));
         self.release_annexed();
         self.obey(mail, Order::MembershipCheck(claims));
@@ -265,7 +265,6 @@ impl Control {
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
             .inheriting(self.last_yes.is_none())
             .resizing(self.directory.may_resize && self.coordinator.is_none())
-            .aware_of_commits(self.directory.met == Met::Commits && self.memory.epoch.is_none())
             .declaring(self.declared.clone())
             .expecting(&self.successors)
             .known_as(me, self.alias)
@@ -293,12 +292,12 @@ impl Control {
             );
         let (step, number) = (attempt.step, self.coordinator.as_ref().map(|it| it.epoch_config.epoch.number));
         self.hear_news(mail, News::of_handover(number.zip(self.handed_over.clone())));
-        self.take_inventory(mail, blocks);
+        self.take_inventory(blocks);
         self.done(mail, me, step, Some(recovery_state));
     }
 
-    fn take_inventory(&mut self, mail: &Mail, blocks: &[BlockId]) {
-        let has_strays = !self.beside.is_empty() && !self.strays(mail, &self.beside).is_empty();
+    fn take_inventory(&mut self, blocks: &[BlockId]) {
+        let has_strays = !self.beside.is_empty() && !self.strays(&self.beside).is_empty();
         let is_stored = self.settings.job_config.durability == Durability::Stored;
         let Some(Attempt { inventory, .. }) = self.attempt.as_mut().filter(|_| is_stored) else { return };
         inventory.neighbours =
@@ -422,6 +421,7 @@ impl Control {
 
     fn start(&mut self, mail: &mut Mail, roster: Arc<Roster>, mut epoch_config: EpochConfig) {
         epoch_config.epoch.joint.clear();
+        self.permit = Permit::Lacking;
         self.leave_joint_quorum(mail);
         tracing::info!(epoch = epoch_config.epoch.number, decided = %epoch_config.commit_state.decided(), "an epoch begins");
         self.directory.begin(&epoch_config.epoch, self.origin.timeline);

@@ -2,7 +2,6 @@
 
 use super::{Control, Output};
 use crate::commit::coordinator::Coordinator;
-use crate::membership::directory::Met;
 use crate::recovery::Attempt;
 use crate::vacancies::{Copying, Draining, LastLeases, Offer, Process, Reply, Verdict, lease_time};
 use coscatter_base::{BlockId, Malformed, Rank, Roster, Time};
@@ -53,11 +52,8 @@ impl Control {
 
     /// Once all ranks have caught up in this epoch, `has_loss` says whether any kept block is on no disk.
     pub fn answer_spare(&mut self, mail: &mut Mail, offer: &Offer, has_loss: Option<bool>) -> Reply {
-        if offer.seeds.zip(self.directory.world.id.seeds).is_some_and(|(its, ours)| its != ours) {
-            return Reply::new(self.settings.job_config.size, Verdict::OtherSeeds);
-        }
-        if offer.has_commits && offer.world.is_some_and(|its| its != self.directory.world.id.name) {
-            return Reply::new(self.settings.job_config.size, Verdict::OtherWorld);
+        if offer.job.is_some_and(|its| its != self.directory.world.id.job) {
+            return Reply::new(self.settings.job_config.size, Verdict::OtherJob);
         }
         if let Some(coordinator) = &self.coordinator {
             self.vacancies.ask_restarted(mail, coordinator, &mut self.directory);
@@ -65,10 +61,8 @@ impl Control {
         }
         let mut reply =
             self.vacancies.offer(mail, (&self.settings, self.coordinator.as_ref()), offer, has_loss);
-        if offer.has_commits {
-            self.directory.met = Met::Commits;
-        }
-        if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.met > Met::Nothing) {
+        self.directory.has_met_history |= offer.stopped.iter().any(|it| matches!(it, Process::Member(..)));
+        if self.coordinator.is_none() && (self.memory.epoch.is_some() || self.directory.has_met_history) {
             let size = self.settings.job_config.size;
             let is_latest =
                 |it: &&Process| it.rank().0 < size && self.vacancies.heirs.is_latest(mail.now, it);

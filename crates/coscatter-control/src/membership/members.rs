@@ -116,17 +116,6 @@ pub fn has_only_promised(saved: &[u8]) -> bool {
     decode_state(saved).is_ok_and(|(it, _)| it.epoch.is_none() && it.last_known_commit().is_none())
 }
 
-/// The history of this state's last epoch.
-pub fn history_of(saved: &[u8]) -> Option<EpochId> {
-    Some(decode_state(saved).ok()?.0.epoch?.history)
-}
-
-/// The history of which this state has given a commit, if any.
-pub fn committed_history(saved: &[u8]) -> Option<EpochId> {
-    let (memory, _) = decode_state(saved).ok()?;
-    memory.last_known_commit().and(memory.epoch).map(|it| it.history)
-}
-
 /// Where the process that saved this state had the store.
 pub fn last_location(saved: &[u8]) -> Option<Location> {
     decode_state(saved).ok()?.1.location

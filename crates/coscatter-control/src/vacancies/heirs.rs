@@ -9,13 +9,13 @@
 use super::offer::{Offer, Process, is_of_machine};
 use crate::history::state::RecoveryState;
 use crate::recovery::Order;
-use coscatter_base::{Durability, Incarnation, Rank, Roster, Stop, Time, name_ranks};
+use coscatter_base::{Incarnation, Rank, Roster, Stop, Time, name_ranks};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The wait if no store shows that it was replaced. It gives the heirs that are up the time to be heard.
 const SHORT_WAIT: Duration = Duration::from_secs(5);
-/// The wait before a new history. Heirs, or their launchers, greet the seeds several times meanwhile.
+/// Heirs, or their launchers, greet the seeds several times in this while.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 /// How long a rank is kept for its latest heir, once that is no longer heard. It is loading its program, or has been lost.
 const CLAIM_LIFE: Duration = Duration::from_secs(30);
@@ -23,9 +23,6 @@ const CLAIM_LIFE: Duration = Duration::from_secs(30);
 const LATE_WAIT: Duration = Duration::from_secs(10);
 /// For how long an heir's offer shows that it is starting ranks.
 const START_LIFE: Duration = Duration::from_secs(3);
-
-const COMMITS_ELSEWHERE: &str = "all ranks are on empty stores, but another machine has come to these seeds with commits of \
-    this job. Start the job on the machines that it last had. For a fresh job, end those, and empty their stores too";
 
 #[derive(Default)]
 pub(crate) struct Heirs {
@@ -51,41 +48,15 @@ struct Start {
 }
 
 impl Heirs {
-    /// The order to wait, if these ranks would begin a new history before they could have heard of an earlier one.
-    pub fn listen(&mut self, now: Time, all: &RecoveryState, roster: &Roster) -> Option<Order> {
-        let own = &roster.member_infos()[0];
-        let may_have_heirs =
-            own.job_config.durability == Durability::Stored && !own.address.ip().is_loopback();
-        let until = self.limit.min(*self.first_until.get_or_insert(now + FIRST_WAIT));
-        (may_have_heirs && now < until && all.last_epoch().is_none())
-            .then(|| Order::Defer(Vec::new(), until - now))
-    }
-
-    /// What replaces `order`, if by that the ranks have found no history, though one of them has heard of commits.
-    ///
-    /// They ask for all heirs, and stop if none comes. They have searched their machines first, which may only have changed places.
-    pub fn ask_for_commits(
-        &mut self,
-        now: Time,
-        (all, roster): (&RecoveryState, &Roster),
-        order: &Order,
-    ) -> Option<Order> {
-        let own = &roster.member_infos()[0];
-        let may_have_heirs = own.job_config.durability == Durability::Stored && !self.limit.is_zero();
-        let has_no_history =
-            matches!(order, Order::Promise(_, None, ..) | Order::Abort(Stop::NothingToResume));
-        if !(may_have_heirs && has_no_history && all.has_met_commits()) {
-            return None;
-        }
-        if now >= self.limit {
-            return Some(Order::Abort(Stop::CannotJoin { rank: own.rank, cause: COMMITS_ELSEWHERE.into() }));
-        }
+    /// The order to wait, if `order` would stop ranks that have found no history. The whole job may have moved to heirs.
+    pub fn ask_for_history(&mut self, now: Time, roster: &Roster, order: &Order) -> Option<Order> {
+        let Order::Abort(stop @ Stop::NothingToResume) = order else { return None };
+        let patience = self.limit.checked_sub(now).filter(|it| !it.is_zero())?;
         tracing::warn!(
-            "waiting up to {:.0?} for any machine that had taken over ranks. If none comes, the job stops: {COMMITS_ELSEWHERE}",
-            self.limit - now
+            "waiting up to {patience:.0?} for any machine that had taken over ranks. If none comes, the job stops: {stop}"
         );
         self.wanted = roster.topology().ranks().collect();
-        Some(Order::Defer(Vec::new(), self.limit - now))
+        Some(Order::Defer(Vec::new(), patience))
     }
 
     /// The order to wait, if `order` would stop the job for stores which an heir may yet bring.
@@ -139,6 +110,7 @@ impl Heirs {
         (all, roster): (&RecoveryState, &Roster),
         order: &Order,
     ) -> Option<Order> {
+        let first_until = *self.first_until.get_or_insert(now + FIRST_WAIT);
         let Order::Promise(.., custody) = order else { return None };
         if all.is_running() || custody.replaced.is_empty() || roster.topology().hosts() < 3 {
             return None;
@@ -152,7 +124,7 @@ impl Heirs {
         let late = Vec::from_iter(custody.replaced.iter().copied().filter(is_on_its_way));
         let until = if late.is_empty() {
             // This process may itself be an heir's, and too new to have heard the others.
-            self.first_until?
+            first_until
         } else {
             let until = *self.late_until.get_or_insert_with(|| {
                 tracing::warn!(

@@ -64,16 +64,6 @@ impl Leaseholder {
         self.offer.purpose = purpose;
     }
 
-    /// Changes whether it warns ranks on empty stores of its commits.
-    pub fn set_has_commits(&mut self, has_commits: bool) {
-        self.offer.has_commits = has_commits;
-    }
-
-    /// Changes which world it says those are of.
-    pub fn set_world(&mut self, world: Option<u64>) {
-        self.offer.world = world;
-    }
-
     /// Takes in the reply to an offer that was `sent` at that time.
     pub fn hear(&mut self, now: Time, sent: Time, reply: &Reply) {
         self.expire(now);

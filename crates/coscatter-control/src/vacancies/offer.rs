@@ -10,8 +10,8 @@ use std::time::Duration;
 pub struct Offer {
     /// Its random name.
     pub taker: u64,
-    /// The digest of the seeds that its ranks would have, if it would start any.
-    pub seeds: Option<u64>,
+    /// The digest of the id of the job whose ranks it would start, if it would start any.
+    pub job: Option<u64>,
     /// The most ranks that it can run as a spare.
     pub room: u32,
     /// What it wants.
@@ -22,10 +22,6 @@ pub struct Offer {
     pub given_back: Vec<(u64, Ending)>,
     /// Processes of its own that have stopped, while it is not known that their ranks have others.
     pub stopped: Vec<Process>,
-    /// A rank that its machine has taken over may have commits in its store, and has stopped or is yet to join again.
-    pub has_commits: bool,
-    /// The digest of the name of the world whose commits those are, if that is certain.
-    pub world: Option<u64>,
     /// The ranks that it has started again, until these have joined. In a running job it names their stopped processes,
     /// and for a job that is starting again the new ones.
     pub retaken: Vec<Process>,
@@ -153,10 +149,8 @@ pub enum Verdict {
     Closed,
     /// To a drain.
     Draining(Draining),
-    /// The job has another list of seeds, so it would take in no rank of this launcher.
-    OtherSeeds,
-    /// The launcher's commits are another world's, so neither has a say over the other.
-    OtherWorld,
+    /// The job has another id, so neither has a say over the other.
+    OtherJob,
 }
 
 /// How a drain stands.
@@ -219,14 +213,12 @@ impl Offer {
     pub fn new(taker: u64, room: u32, purpose: Purpose) -> Offer {
         Offer {
             taker,
-            seeds: None,
+            job: None,
             room,
             purpose,
             taken: Vec::new(),
             given_back: Vec::new(),
             stopped: Vec::new(),
-            has_commits: false,
-            world: None,
             retaken: Vec::new(),
         }
     }
@@ -237,7 +229,6 @@ impl Offer {
             && self.taken.is_empty()
             && self.stopped.is_empty()
             && self.retaken.is_empty()
-            && !self.has_commits
     }
 
     /// How often it is made to a job of `size`.

@@ -53,7 +53,7 @@ impl Alone {
         let boot = StartupState {
             pool: Arc::new(Region::anonymous(member_info.job_config.staging_bytes()).unwrap()),
             member_info,
-            job: 0,
+            permit: coscatter_base::Permit::Unneeded,
             location: Default::default(),
             seeds: Vec::new(),
             saved: store.saved.clone(),

@@ -22,7 +22,7 @@ use crate::mangle::Forger;
 use crate::net::{Life, MemberInfos, Net, seed_address};
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
-use coscatter_base::{Finish, HostName, Incarnation, MemberInfo, Rank, Roster, Settings, Stop, Time};
+use coscatter_base::{Finish, HostName, Incarnation, MemberInfo, Permit, Rank, Roster, Settings, Stop, Time};
 use coscatter_control::{Offer, Reply};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
@@ -112,8 +112,8 @@ pub struct Job {
     pub digest: u64,
     pub frames: u64,
     pub trace: u8,
-    /// The job's name, for the processes that start from now on.
-    pub job_name: u64,
+    /// What the processes that start from now on have in place of the permit that an operator would give them.
+    pub permit: Option<Permit>,
     /// Whether those have `COSCATTER_RESIZE`.
     pub may_resize: bool,
     /// What those have as `COSCATTER_LOST`. It is never taken back, as if it were left in a script.
@@ -146,7 +146,7 @@ impl Job {
             digest: 0,
             frames: 0,
             trace,
-            job_name: 0,
+            permit: None,
             may_resize: false,
             declared: None,
             declares_every_loss: false,
@@ -213,10 +213,17 @@ impl Job {
         };
         let pool = Arc::new(Region::anonymous(job_config.staging_bytes()).expect("there is address space"));
         self.net.ends[pid].pool = Arc::downgrade(&pool);
+        // An operator makes a new job only once no process of the last is left.
+        let is_running = self.processes.iter().flat_map(|it| &it.node).any(|it| it.history().is_some());
+        let permit = match () {
+            _ if !scenario.is_stored() => Permit::Unneeded,
+            _ if is_running => Permit::Lacking,
+            _ => Permit::Unspent,
+        };
         let boot = StartupState {
             pool,
             member_info,
-            job: self.job_name,
+            permit: self.permit.unwrap_or(permit),
             location: disk.image.location,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),

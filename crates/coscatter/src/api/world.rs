@@ -38,6 +38,7 @@ pub struct World {
     pub(crate) job_config: JobConfig,
     pub(crate) timeout: Duration,
     restarted: bool,
+    job: String,
     /// Stands in for the current roster in a forked child.
     first_roster: Arc<Roster>,
     suspended: Suspended,
@@ -54,6 +55,7 @@ pub struct World {
 pub struct StartedJoin {
     settings: coscatter_base::Settings,
     engine: Running,
+    job: String,
     reservation: Option<Arc<CloseOnFork>>,
     relay: tracing::Dispatch,
     called: Instant,
@@ -66,7 +68,7 @@ impl World {
     /// A restarted rank joins in the same way. It has caught up when this returns: see
     /// [`restarted`](World::restarted), [`last_committed`](World::last_committed) and [`open`](World::open).
     ///
-    /// Ranks join only if they have the same [`Config::world`]. A process can use a name once: for another join,
+    /// Ranks join only if they have the same [`Config::job`] and [`Config::world`]. A process can use a name once: for another join,
     /// raise [`Config::restarts`] to join the same world again, or name the next.
     ///
     /// # Errors
@@ -113,6 +115,7 @@ impl World {
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
         config.check_store()?;
+        joining.demand_id(config)?;
         if config.is_bare_unasked() && config.rank == 0 {
             tracing::warn!(
                 "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
@@ -125,6 +128,7 @@ impl World {
         Ok(StartedJoin {
             settings,
             engine,
+            job: joining.job,
             reservation: joining.reservation,
             relay: logs.subscriber(),
             called,
@@ -135,7 +139,7 @@ impl World {
     #[doc(hidden)]
     #[inline(never)]
     pub fn finish_join(config: &Config, started: StartedJoin) -> Result<World> {
-        let StartedJoin { settings, engine, reservation, relay, called } = started;
+        let StartedJoin { settings, engine, job, reservation, relay, called } = started;
         let _logs = Logs::enter_again(relay);
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.requests.joined_within(patience, config.join_timeout)?
@@ -146,7 +150,7 @@ impl World {
         let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
         if restarted && is_derived && !config.names_store() {
             let problem = "is not set, and ranks of an earlier run in this launch are still there; \
-                           to restart a rank into their job, give all ranks COSCATTER_STORE, or a key and COSCATTER_DURABILITY=bare";
+                           to restart a rank into their job, give all ranks COSCATTER_JOB and COSCATTER_STORE, or a key and COSCATTER_DURABILITY=bare";
             return Err(Error::bad_setting("COSCATTER_KEY", problem));
         }
         let world = World {
@@ -155,6 +159,7 @@ impl World {
             job_config: settings.job_config,
             timeout: settings.timeout,
             restarted,
+            job,
             first_roster,
             suspended: Mutex::default(),
             last_index: Mutex::default(),
@@ -163,7 +168,7 @@ impl World {
             stored_layouts: Mutex::default(),
         };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
-            tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);
+            tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", world.job);
         }
         Ok(world)
     }
@@ -176,6 +181,11 @@ impl World {
     /// The number of ranks.
     pub fn size(&self) -> usize {
         self.job_config.size as usize
+    }
+
+    /// The job's id. A later start resumes the job if it has this as its [`Config::job`].
+    pub fn job(&self) -> &str {
+        &self.job
     }
 
     /// The number of hosts. It can change when a rank restarts elsewhere.

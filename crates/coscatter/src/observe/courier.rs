@@ -4,7 +4,7 @@
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
-use crate::bootstrap::world_id::{given_name, keyed};
+use crate::bootstrap::world_id::keyed;
 use crate::error::{Error, Result};
 use crate::transport::{self, Absence};
 use coscatter_base::EpochId;
@@ -27,13 +27,13 @@ pub struct Courier {
     name: u64,
     size: usize,
     seeds: BTreeSet<SocketAddr>,
-    seeds_digest: Option<u64>,
+    job: u64,
     /// Rank 0 of a job that is starting again.
     founder: Option<SocketAddr>,
     /// A rank on this machine, and its last reply, which does not count as the job's.
     neighbour: Option<SocketAddr>,
     neighbours_reply: Option<Reply>,
-    has_met_other_seeds: bool,
+    has_met_other_job: bool,
     /// The job, the latest of its epochs that has been heard of, and the voters of that.
     history: Option<EpochId>,
     epoch: u64,
@@ -65,11 +65,11 @@ impl Courier {
         let name = getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))?;
         let now = Instant::now();
         Ok(Courier {
-            seeds_digest: config.written_seeds().map(|it| keyed(&key, &it)),
+            job: keyed(&key, &config.job),
             founder: None,
             neighbour: None,
             neighbours_reply: None,
-            has_met_other_seeds: false,
+            has_met_other_job: false,
             key,
             name,
             size: config.size,
@@ -98,17 +98,12 @@ impl Courier {
 
     /// The first offer of a launcher with `room` for so many ranks.
     pub fn launchers_offer(&self, room: u32) -> Offer {
-        Offer { seeds: self.seeds_digest, ..Offer::new(self.name, room, Purpose::Watch) }
+        Offer { job: Some(self.job), ..Offer::new(self.name, room, Purpose::Watch) }
     }
 
-    /// The digest by which ranks with this `COSCATTER_WORLD` know their world.
-    pub fn digest_of_world(&self, name: &str) -> u64 {
-        keyed(&self.key, &given_name(name))
-    }
-
-    /// Whether it has met no job but one with another list of seeds.
-    pub fn has_met_only_other_seeds(&self) -> bool {
-        self.has_met_other_seeds && self.history.is_none()
+    /// Whether it has met no job but one with another id.
+    pub fn has_met_only_other_job(&self) -> bool {
+        self.has_met_other_job && self.history.is_none()
     }
 
     /// Asks the rank at `address` too, which is on this machine, and so answers when no other can. Gives its last reply.
@@ -166,11 +161,10 @@ impl Courier {
             match result {
                 // Its owner has been paused, or has not looked.
                 _ if sent.elapsed() > 2 * PATIENCE => {}
-                Ok(reply) if reply.verdict == Verdict::OtherSeeds => {
-                    self.has_met_other_seeds = true;
+                Ok(reply) if reply.verdict == Verdict::OtherJob => {
+                    self.has_met_other_job = true;
                     self.refused.insert(address);
                 }
-                Ok(reply) if reply.verdict == Verdict::OtherWorld => _ = self.refused.insert(address),
                 Ok(reply) if self.neighbour == Some(address) && !self.voters.contains(&address) => {
                     self.neighbours_reply = Some(reply)
                 }
@@ -196,7 +190,7 @@ impl Courier {
             .iter()
             .enumerate()
             .filter(|(at, _)| !asks_one || *at == self.turn % self.voters.len());
-        let seeds = (self.has_lost_epoch() || offer.has_commits).then_some(&self.seeds).into_iter().flatten();
+        let seeds = self.has_lost_epoch().then_some(&self.seeds).into_iter().flatten();
         let is_heir = !offer.stopped.is_empty() || !offer.retaken.is_empty();
         let others = self.founder.iter().filter(|_| is_heir).chain(&self.neighbour);
         for &address in voters.map(|(_, voter)| voter).chain(seeds).chain(others) {

@@ -117,7 +117,7 @@ pub(crate) fn has_lease(config: &Config) -> bool {
 impl Entry {
     pub fn of(config: &Config) -> Option<Entry> {
         // The logbook is inherited by all that a rank starts, and is only for the launcher's own job.
-        config.start.as_ref().filter(|it| it.place == Some((config.rank, config.size)))?;
+        config.own_start().filter(|_| !config.is_introduced)?;
         let rank = Rank(std::env::var("COSCATTER_RANK").ok()?.parse().ok()?);
         Some(Entry { path: std::env::var_os(Logbook::VARIABLE)?.into(), rank, name: None })
     }

@@ -5,7 +5,6 @@
 //! `docs/observing.md` says more.
 
 mod courier;
-mod likeness;
 mod line;
 mod locator;
 mod logbook;
@@ -13,13 +12,13 @@ mod observer;
 mod recorder;
 
 pub use crate::bootstrap::config::{
-    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchMarks, NamedTraits, TEMPORARY_STORE,
-    is_temporary, known_seeds_variable, launch_variable,
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchedJob, TEMPORARY_STORE, is_temporary,
+    known_seeds_variable,
 };
-pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
+pub use crate::bootstrap::store_folder::holds_unclosed_job;
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::os::ledger::Ledger;
-pub use crate::store::{history_in_store, read_in_store, world_in_store, write_in_store};
+pub use crate::store::{grant_permit, job_in_store, read_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
 pub use coscatter_control::{
@@ -28,7 +27,6 @@ pub use coscatter_control::{
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use coscatter_os::before_unmap;
 pub use courier::Courier;
-pub use likeness::Likeness;
 pub use line::{Committed, Line, Place};
 pub use locator::{Job, groups_of_hidden_ranks, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};

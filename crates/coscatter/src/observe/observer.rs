@@ -42,7 +42,7 @@ impl Observer {
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
         let for_launcher = Entry::of(config);
-        let has_several_launchers = config.start.as_ref().is_some_and(|it| !it.marks.is_whole);
+        let has_several_launchers = config.start.as_ref().is_some_and(|it| !it.job.is_whole);
         Ok(Observer {
             rank: Rank(config.rank as u32),
             recorder,

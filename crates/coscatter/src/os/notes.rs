@@ -4,19 +4,15 @@ use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::io::Errno;
 use rustix::process::{Pid, geteuid, test_kill_process};
 use std::fs;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// It is local, never hangs, and is the same whatever a case sets `TMPDIR` to.
 pub(crate) const FOLDER: &str = "/dev/shm";
 
-/// The link in the folder of a [`Note::secret`].
-const SECRET: &str = "secret";
-
 /// The notes of one script.
 pub(crate) struct Notes(String);
 
-#[derive(Clone, Debug)]
 pub(crate) struct Note(PathBuf);
 
 impl Notes {
@@ -26,10 +22,6 @@ impl Notes {
 
     pub fn note(&self, digest: u64) -> Note {
         Note(Path::new(FOLDER).join(format!("{}{digest:016x}", self.0)))
-    }
-
-    pub fn count(&self) -> usize {
-        names().filter(|name| name.starts_with(&self.0)).count()
     }
 }
 
@@ -43,27 +35,6 @@ impl Note {
         remove_stale_ids();
         mknodat(CWD, &self.0, FileType::RegularFile, Mode::empty(), 0)
     }
-
-    /// Makes the note a folder that only this user can enter, with a link to `secret`. The first such link stays.
-    pub fn keep_secret(&self, secret: u64) {
-        let _ = super::private::create_folder(&self.0);
-        let _ = self.link().map(|link| symlink(secret.to_string(), link));
-    }
-
-    pub fn secret(&self) -> Option<u64> {
-        fs::read_link(self.link()?).ok()?.to_str()?.parse().ok()
-    }
-
-    fn link(&self) -> Option<PathBuf> {
-        let about = fs::symlink_metadata(&self.0).ok()?;
-        (about.is_dir() && about.uid() == geteuid().as_raw()).then(|| self.0.join(SECRET))
-    }
-
-    fn remove(&self) -> std::io::Result<()> {
-        let Some(link) = self.link() else { return fs::remove_file(&self.0) };
-        let _ = fs::remove_file(link);
-        fs::remove_dir(&self.0)
-    }
 }
 
 /// Removes the notes of this user's scripts that have ended.
@@ -73,7 +44,7 @@ pub fn remove_stale_ids() {
         let pid =
             name.strip_prefix(&prefix).and_then(|it| Pid::from_raw(it.split('-').next()?.parse().ok()?));
         if pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
-            let _ = Note(Path::new(FOLDER).join(name)).remove();
+            let _ = fs::remove_file(Path::new(FOLDER).join(name));
         }
     }
 }

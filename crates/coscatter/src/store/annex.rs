@@ -3,11 +3,9 @@
 //! Each is locked, fenced and saved to like a rank's own. No block is removed from one while it is held.
 
 use super::folder::Place;
-use super::job::JobRecord;
-use super::{Applicant, Found, OVERTAKEN, Store, entries, lock, names, path};
+use super::{Applicant, Found, OVERTAKEN, Store, lock, path};
 use bytes::Bytes;
 use coscatter_base::{AnnexedStore, Rank};
-use rustix::fs::OFlags;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::path::Path;
@@ -51,12 +49,7 @@ impl Store {
 
     fn annex_one(&mut self, rank: Rank) -> Option<AnnexedStore> {
         let path = self.folder.path().with_file_name(format!("rank-{rank}"));
-        // The core has compared its name with those of all ranks, which may be different programs.
-        let record =
-            path::open(&path, false).and_then(|it| entries::open_in(&it, names::JOB, OFlags::RDONLY));
-        let record = JobRecord::read(record).unwrap_or_default();
-        let mut applicant = Applicant { attempt: None, has_lease: false, ..self.claim.applicant.clone() };
-        applicant.job = record.map_or(applicant.job, |it| it.owner.job);
+        let applicant = Applicant { has_lease: false, ..self.claim.applicant.clone() };
         let opened = Store::open(Place::Given(path), applicant);
         let (store, Found { id, location, saved, blocks, .. }) =
             opened.inspect_err(|error| tracing::warn!("the job does without a store: {error}")).ok()?;

@@ -5,7 +5,7 @@ use super::entries::{open_in, state_names};
 use super::folder::Folder;
 use super::foreign::is_foreign;
 use super::glance::glance;
-use super::job::{End, JobRecord, name_digest};
+use super::job::{End, JobRecord};
 use super::location::location_of;
 use super::names::{self, JOB};
 use super::{Applicant, lock, path, state};
@@ -103,11 +103,18 @@ fn read(
         return None;
     }
     let (owner, path) = (record.map(|it| it.owner), store.display().to_string());
-    let names = owner.as_ref().map(|it| it.settings()).unwrap_or_default();
-    let job = owner.map(|it| name_digest(if applicant.shares_world_with(&it) { &it.job } else { &names }));
+    let other_owner = owner.filter(|it| applicant.refusal(Some(it)).is_some()).map(|it| it.settings());
     let location = location_of(&directory).unwrap_or_default();
-    let unreadable =
-        OtherStore { location, rank, id: 0, job, names, is_locked: false, saved: None, blocks: vec![], path };
+    let unreadable = OtherStore {
+        location,
+        rank,
+        id: 0,
+        other_owner,
+        is_locked: false,
+        saved: None,
+        blocks: vec![],
+        path,
+    };
     let states = state_names(&directory).unwrap_or_default().into_iter().map(|name| name.to_string());
     let mut names = states.chain(block.clone());
     if names.any(|name| open_in(&directory, &name, OFlags::RDONLY).is_ok_and(is_foreign)) {

@@ -13,7 +13,7 @@ use coscatter_base::codec::checksum;
 pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 7 };
 /// A block's file, and the core's encoding of its records. The label holds a copy of the saved memory.
 pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 6 };
-/// The job's name, and whether it has closed.
+/// The job's id, and whether it has closed.
 pub(super) const JOB_FORMAT: Format = Format { magic: *b"COSCjob ", version: 1 };
 
 pub(super) const FORMAT_BYTES: usize = 16;

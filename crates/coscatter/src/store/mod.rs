@@ -24,6 +24,7 @@ mod loose;
 mod names;
 mod owner;
 mod path;
+mod permit;
 mod quarantine;
 mod restore;
 mod serving;
@@ -39,10 +40,13 @@ pub(crate) use annex::await_release;
 pub use export::Export;
 pub(crate) use export::{confirmed, layout_in};
 pub(crate) use folder::Place;
-pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
-pub use loose::{history_in_store, read_in_store, world_in_store, write_in_store};
-pub(crate) use owner::{Applicant, Attempt, Part};
+pub use job::job_in_store;
+pub(crate) use job::{MAX_NAME_BYTES, has_world, holds_unclosed_job};
+pub use loose::{read_in_store, write_in_store};
+pub(crate) use owner::{Applicant, MAIN_WORLD, Resumes, quoted, world_name};
 pub use path::sync as sync_folder;
+pub(crate) use permit::PermitFile;
+pub use permit::{grant as grant_permit, new_job};
 pub use restore::{Restored, restore_stores};
 pub(crate) use serving::Serving;
 
@@ -76,7 +80,9 @@ pub(crate) struct Found {
 
 pub(crate) struct Store {
     /// Paths from its folder that must not look old either.
-    pub in_use: Vec<String>,
+    pub in_use: Vec<std::path::PathBuf>,
+    /// It is spent with the first save that has an epoch.
+    pub unspent_permit: Option<PermitFile>,
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
@@ -121,6 +127,7 @@ impl Store {
             let found = Found { id: state.id(), location, saved, blocks, has_damaged };
             let mut store = Store {
                 in_use: Vec::new(),
+                unspent_permit: None,
                 claim,
                 is_prepared: false,
                 ousted_by: None,
@@ -155,7 +162,7 @@ impl Store {
         beside::look((&self.folder, &self.claim.applicant), !self.state.is_new()).unwrap_or_default()
     }
 
-    /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
+    /// Makes the store ready for writes, unless it is: records the job's id, and puts in order what `open` found.
     fn prepare(&mut self) -> io::Result<()> {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return self.state.fill(&mut self.folder);
@@ -179,6 +186,16 @@ impl Store {
         }
         folder.sync()?;
         self.is_prepared = true;
+        Ok(())
+    }
+
+    fn spend_permit(&mut self, saved: &[u8]) -> io::Result<()> {
+        if let Some(permit) =
+            self.unspent_permit.as_ref().filter(|_| !coscatter_control::has_only_promised(saved))
+        {
+            permit.spend()?;
+            self.unspent_permit = None;
+        }
         Ok(())
     }
 
@@ -338,6 +355,7 @@ impl Store {
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
                     let saved = prepared.and_then(|()| self.state.save(&mut self.folder, &state));
+                    let saved = saved.and_then(|()| self.spend_permit(&state));
                     if saved.as_ref().is_err_and(state::is_lost) {
                         self.ousted_by.get_or_insert(SUPERSEDED);
                     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 /// A store's first state file. See [`StateName`].
 pub(super) const STATE: &str = "state";
-/// The job's name, and whether it has closed.
+/// The job's id, and whether it has closed.
 pub(super) const JOB: &str = "job";
 /// A file that is being written to take another's place. A stamp follows, except in earlier versions.
 pub(super) const REPLACEMENT: &str = "coscatter-replacement";

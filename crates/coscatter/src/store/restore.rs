@@ -4,7 +4,7 @@
 //! killed leaves each store as it was or restored, and is simply repeated. A job refuses to start on a mix of the two.
 
 use super::folder::{Folder, Place};
-use super::job::name_digest;
+use super::job::{is_store, name_digest};
 use super::location::locate;
 use super::quarantine::Quarantine;
 use super::state::StateFile;
@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// How the folders begin in which `coscatter run` keeps the stores of further worlds.
-const WORLDS: [&str; 3] = ["after-close-", "size-", "world-"];
+const WORLDS: [&str; 4] = ["after-close-", "job-", "size-", "world-"];
 
 /// What [`restore_stores`] has done with one rank's store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,11 +91,6 @@ fn sync_files(store: &Path) -> io::Result<()> {
         entries::open_in(&directory, name, OFlags::RDONLY)?.sync_all()?;
     }
     path::sync(&directory)
-}
-
-pub(super) fn is_store(path: &Path) -> bool {
-    let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix("rank-"));
-    name.is_some_and(|rank| rank.parse::<u32>().is_ok()) && path.is_dir()
 }
 
 fn stores_in(folder: &Path) -> io::Result<Vec<PathBuf>> {

@@ -7,7 +7,6 @@ use super::Net;
 use super::handshake::{Failure, Handshake, Message, Word};
 use super::listeners::SEED_RETRY;
 use super::socket::{self, Socket, if_ready};
-use crate::bootstrap::config::LaunchTraits;
 use crate::bootstrap::key::Key;
 use crate::error::{Error, Result};
 use coscatter_base::codec::{decode, encode};
@@ -24,8 +23,6 @@ use std::time::{Duration, Instant};
 /// An overview has under 8 KiB, which fits the buffer of a new socket.
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
-/// In place of an offer, which is longer, this asks for the traits of the rank's launcher.
-const TRAITS: &[u8] = b"?";
 
 /// Sends an overview to a proven asker. If it does not fit, the asker finds it cut short.
 pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
@@ -44,9 +41,7 @@ impl Net {
     /// Gives each spare that has come the reply to its offer.
     pub fn answer_spares(&mut self, mut reply_to: impl FnMut(&Offer) -> Option<Reply>) {
         for (spare, offer) in self.spares.drain(..) {
-            if offer == TRAITS {
-                answer(&self.context.key, spare, &encode(&self.launch_traits));
-            } else if let Some(reply) = decode(&offer).ok().and_then(|offer| reply_to(&offer)) {
+            if let Some(reply) = decode(&offer).ok().and_then(|offer| reply_to(&offer)) {
                 answer(&self.context.key, spare, &encode(&reply));
             }
         }
@@ -71,11 +66,6 @@ pub(crate) fn offer(
         Failure::Broken(error) if error.kind() != ErrorKind::ConnectionRefused => Absence::Silent,
         _ => Absence::Refused,
     })
-}
-
-/// Those of the launcher of whichever rank listens at `address`.
-pub(crate) fn launch_traits(address: SocketAddr, key: &Key, patience: Duration) -> Option<LaunchTraits> {
-    converse(address, key, Some(TRAITS), patience).ok()
 }
 
 /// Asks whichever rank listens at `address`, its own or a seed's, for its view of the job.

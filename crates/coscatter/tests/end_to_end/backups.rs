@@ -135,6 +135,7 @@ fn test_a_backup(is_restored: bool, complaint: &str) {
     };
     let (store, seed) = (place.display().to_string(), new_seed().to_string());
     let mut test = Job::new(&[1, 1], &[("COSCATTER_STORE", &store[..]), ("COSCATTER_SEEDS", &seed)]);
+    test.set("COSCATTER_JOB", job.setting("COSCATTER_JOB").into());
     test.restart(&[0, 1]);
     test.commit(3);
     test.kill(&[0, 1]);

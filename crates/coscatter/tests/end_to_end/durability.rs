@@ -100,6 +100,7 @@ fn a_leftover_unnamed_store_is_neither_resumed_nor_changed_nor_in_the_way_of_a_l
 
             job.hosts.rotate_left(1);
             job.set("COSCATTER_STORE", job.folder.path().join("next").display().to_string());
+            job.permit();
             assert_eq!(start(&mut job), AFRESH);
             let round = job.commit(2);
             job.kill(&[2]);

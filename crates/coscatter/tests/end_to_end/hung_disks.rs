@@ -82,7 +82,6 @@ fn a_rank_answers_status_while_it_verifies_its_store_and_leaves_the_seed_to_thos
     let root = tempdir().unwrap();
     let all = configs(&[3], |config| config.store = Some(root.path().join(config.rank.to_string())));
     let (seed, key) = (all[0].seeds[0], all[0].key.clone().unwrap());
-    std::fs::create_dir(root.path().join("0")).unwrap();
     std::thread::scope(|scope| {
         let hang = Hang::under(&root.path().join("0"));
         let join = |rank: usize| {

@@ -147,7 +147,7 @@ fn a_world_of_one_with_a_key_that_is_dropped_keeps_its_commits_for_the_next_star
 
 fn contents(root: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let entries = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let files = entries(root).flat_map(|store| entries(&store));
+    let files = entries(root).flat_map(|it| if it.is_dir() { entries(&it).collect() } else { vec![it] });
     let mut all = Vec::from_iter(files.map(|path| (path.clone(), fs::read(path).unwrap())));
     all.sort();
     all

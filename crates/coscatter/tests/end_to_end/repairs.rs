@@ -96,6 +96,11 @@ fn damaged_files_of_which_there_is_no_good_copy_outlast_later_rounds_and_restart
         job.commit(1);
         job.kill(&[0]);
         let damaged = damage(&job, 0, prefix);
+        if prefix.is_empty() {
+            job.spawn(0);
+            assert!(matches!(job.got(0), Got::Other(why) if why.contains("begins only once")));
+            job.permit();
+        }
         job.spawn(0);
         assert_eq!(job.got(0), Got::Joined { restarted: !prefix.is_empty() });
         assert!([2, 3, 4].map(|step| job.commit(step))[2] > Round(2));

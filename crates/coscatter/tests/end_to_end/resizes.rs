@@ -1,7 +1,7 @@
 //! A job resumes on other ranks than it had. Each machine has a folder of stores that only its own ranks see.
 
 use crate::formats::{Contents, contents};
-use crate::harness::threads::{configs, each};
+use crate::harness::threads::{configs, each, permit};
 use coscatter::{Config, Error, Layout, MinLoc, Options, Order, Scattered, Stop, Sum, World};
 use std::fs;
 use std::time::Duration;
@@ -10,15 +10,24 @@ use tempfile::{TempDir, tempdir};
 const CELLS: u64 = 1000;
 const ITEMS: u64 = 5000;
 
+const JOB: &str = "resized";
+
 struct Machines(TempDir);
 
 impl Machines {
+    /// The permit lies above all their folders.
+    fn new() -> Machines {
+        let folder = tempdir().unwrap();
+        permit(folder.path(), JOB);
+        Machines(folder)
+    }
+
     /// Each letter of `places` is the machine of a rank.
     fn configs(&self, places: &str, resize: bool) -> Vec<Config> {
         configs(&[places.len()], |config| {
             let machine = &places[config.rank..][..1];
             (config.host, config.store) = (Some(machine.into()), Some(self.0.path().join(machine)));
-            (config.resize, config.keep) = (resize, 6);
+            (config.resize, config.keep, config.job) = (resize, 6, JOB.into());
         })
     }
 
@@ -58,7 +67,7 @@ impl Machines {
 }
 
 fn machines_after(places: &str) -> Machines {
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     machines.run(places, false, |world| step(world, 0));
     machines
 }
@@ -262,7 +271,7 @@ fn a_stateless_store_of_the_original_job_does_not_pass_for_the_restored_jobs() {
 
 #[test]
 fn survivors_shrink_in_place_though_one_leaves_the_old_world_late() {
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     each(machines.configs("aaaaa", false), |mut config| {
         let world = World::join(config.clone()).unwrap();
         step(&world, 0);
@@ -320,7 +329,7 @@ fn scatter(world: &World, layout: &Layout) -> Scattered<f32> {
 #[test]
 fn a_round_that_is_opened_with_another_layout_equals_a_scatter_into_that() {
     for [before, after] in [["aabbc", "cab"], ["ab", "bbaac"], ["abc", "abc"]] {
-        let machines = Machines(tempdir().unwrap());
+        let machines = Machines::new();
         machines.run(before, false, |world| {
             layouts(world.size(), Order::C).iter().for_each(|it| drop(scatter(world, it)))
         });
@@ -359,7 +368,7 @@ fn a_grid_with_gaps_opens_with_other_boxes_but_not_with_other_gaps() {
         let boxes = by_rank.iter().map(|all| all.iter().map(|rows| [rows.clone(), 0..2]));
         Layout::from_boxes([8, 2], boxes, Order::C, true).unwrap()
     };
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     machines.run("aa", false, |world| {
         world.scatter(&layout(&[&[5..6, 0..1], &[]]), Sum, &[5, 1, 0, 0], &[1, 2]).unwrap();
     });
@@ -386,7 +395,7 @@ fn no_new_job_begins_beside_the_stores_of_another_size_though_no_rank_has_its_ol
 
 #[test]
 fn a_rank_counts_from_its_own_first_index_in_a_block_that_other_ranks_had() {
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     machines.run("abc", false, |world| {
         let first = 10 * world.rank() as u64;
         let options = Options::new().first_index(first);
@@ -401,7 +410,7 @@ fn a_rank_counts_from_its_own_first_index_in_a_block_that_other_ranks_had() {
 
 #[test]
 fn a_linear_result_that_is_opened_as_a_grid_is_read_with_all_its_components() {
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     machines.run("abc", false, |world| {
         world.scatter(&Layout::blocks(12, 3).with_components(3), Sum, &[11], &[1, 2, 3]).unwrap();
     });
@@ -421,6 +430,7 @@ fn a_resize_that_finds_no_store_begins_no_job() {
 #[test]
 fn a_job_does_not_go_on_from_a_trial_run_beside_the_stores_of_another() {
     let machines = machines_after("cc");
+    permit(machines.0.path(), JOB);
     machines.run("aabb", false, |world| step(world, 0));
     machines.run("aabb", false, |world| step(world, 1));
     for (places, resize) in [("ccaabb", true), ("cb", false)] {
@@ -467,7 +477,7 @@ fn a_rank_that_has_lost_its_state_catches_up_though_its_blocks_are_from_before_a
 
 #[test]
 fn a_later_world_of_a_resized_launch_begins_only_without_the_setting() {
-    let machines = Machines(tempdir().unwrap());
+    let machines = Machines::new();
     let crashed = each(machines.configs("abc", false), |config| {
         let world = World::join(config).unwrap();
         step(&world, 0);

@@ -122,14 +122,14 @@ fn a_close_that_went_through_is_no_failure_in_later_runs() {
 }
 
 #[test]
-fn a_rank_of_another_name_on_an_empty_store_is_refused_by_a_running_job() {
+fn a_rank_of_another_job_on_an_empty_store_is_refused_by_a_running_job() {
     let mut job = after_two_steps(&[1, 1, 1], &[("COSCATTER_JOB", "tide")]);
     job.kill(&[2]);
     fs::remove_dir_all(job.store(2)).unwrap();
     job.set("COSCATTER_JOB", "ebb".into());
     job.spawn(2);
     let got = job.got(2);
-    assert!(matches!(&got, Got::Other(text) if text.contains("another COSCATTER_JOB")), "{got:?}");
+    assert!(matches!(&got, Got::Other(text) if text.contains("of another job")), "{got:?}");
     job.kill(&[2]);
     job.set("COSCATTER_JOB", "tide".into());
     job.restart(&[2]);

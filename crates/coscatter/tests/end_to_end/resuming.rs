@@ -272,20 +272,14 @@ fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [
 }
 
 #[test]
-fn machines_that_change_places_resume_also_with_default_stores_or_with_a_program_of_its_own_on_each() {
-    for has_default_stores in [true, false] {
-        let of = |machine: &str, disk: String| match has_default_stores {
-            true => [("TEMPORARY_COSCATTER_STORE", disk.clone()), ("COSCATTER_STORE", disk)],
-            false => [("COSCATTER_STORE", disk), ("COSCATTER_JOB", machine.into())],
-        };
-        let mut job = Job::new(&[2, 2], &[("COSCATTER_WORLD", "both")]);
-        start_with(&mut job, ["a", "b"], of);
-        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
-        let round = job.commit(1);
-        start_with(&mut job, ["b", "a"], of);
-        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
-        job.check_kept(round, 1);
-        start_with(&mut job, ["a", "b"], of);
+fn machines_that_change_places_resume_also_with_default_stores() {
+    let of = |_: &str, disk: String| [("TEMPORARY_COSCATTER_STORE", disk.clone()), ("COSCATTER_STORE", disk)];
+    let mut job = Job::new(&[2, 2], &[("COSCATTER_WORLD", "both")]);
+    start_with(&mut job, ["a", "b"], of);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    let round = job.commit(1);
+    for machines in [["b", "a"], ["a", "b"]] {
+        start_with(&mut job, machines, of);
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
         job.check_kept(round, 1);
     }
@@ -298,6 +292,8 @@ fn a_job_does_not_begin_beside_the_results_of_another_name_and_is_told_how_to_re
         let start = |job: &mut Job, machines, name: &str| {
             start_with(job, machines, |_, disk| [("COSCATTER_STORE", disk), (setting, name.into())]);
         };
+        let id = if setting == "COSCATTER_JOB" { "ocean" } else { job.setting("COSCATTER_JOB") };
+        crate::harness::threads::permit(job.folder.path(), id);
         start(&mut job, ["a", "b"], "ocean");
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         let round = job.commit(1);

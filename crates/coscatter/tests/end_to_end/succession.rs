@@ -206,6 +206,7 @@ fn a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_
     job.kill(&[0, 1, 2]);
     let wrong = tempfile::tempdir().unwrap();
     job.set("COSCATTER_STORE", wrong.path().display().to_string());
+    job.permit();
     (0..3).for_each(|rank| job.spawn(rank));
     assert_eq!(job.agreed(&[0, 1, 2]), Got::Joined { restarted: false });
     job.kill(&[0, 1]);

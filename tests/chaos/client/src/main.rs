@@ -108,7 +108,7 @@ fn main() -> Result<()> {
         std::thread::spawn(move || watch::shared_memory(&record));
     }
 
-    // Each process has arguments of its own.
+    // A launcher may start it under a script.
     config.world = Some("chaos".into());
     let (bytes_before, world) = loop {
         match (watch::resident_bytes(), World::join(config.clone())) {

@@ -165,8 +165,6 @@ enum Proviso {
     Resize,
     /// `COSCATTER_LOST`.
     DoWithout(LostStores),
-    /// A store that may not be on the roll has commits.
-    CommitsElsewhere,
 }
 
 /// What some ranks know together. Nothing is chosen on the way up the tree, so the order of merging does not matter.
@@ -270,17 +268,6 @@ impl RecoveryState {
     /// The recovery state of a rank that serves or has promised these epochs, which have the very processes on the roll.
     pub fn sharing(self, epochs: impl Iterator<Item = EpochId>) -> RecoveryState {
         RecoveryState { shared: epochs.collect(), ..self }
-    }
-
-    /// The recovery state of a rank on an empty store that `has_heard` of commits in another, or of any other rank.
-    pub fn aware_of_commits(mut self, has_heard: bool) -> RecoveryState {
-        self.provisos.extend(has_heard.then_some(Proviso::CommitsElsewhere));
-        self
-    }
-
-    /// Whether any of these ranks has heard so.
-    pub fn has_met_commits(&self) -> bool {
-        self.provisos.contains(&Proviso::CommitsElsewhere)
     }
 
     /// The number for the next epoch.

@@ -1,6 +1,6 @@
 //! Whom a post is for. A dead process's port may pass to a rank of another job that has the same key.
 //!
-//! Only their seeds tell such jobs apart. So a process learns of another job's ranks neither by a post to their dead
+//! A process learns of another job's ranks neither by a post to their dead
 //! rank, nor by one to their seed.
 
 use super::*;

@@ -36,7 +36,7 @@ impl Directory {
         self.epoch.is_some() && !self.contacts.is_empty()
     }
 
-    /// Greets the seeds of a job that meets elsewhere by now. Ranks that start there would otherwise begin a new history.
+    /// Greets the seeds of a job that meets elsewhere by now. Ranks that start there would not find it otherwise.
     pub(super) fn beacon(&mut self, now: Time) {
         let me = self.member_info().rank;
         if !self.has_left_seeds() || !self.epoch.as_ref().is_some_and(|it| it.has_voter(me)) {

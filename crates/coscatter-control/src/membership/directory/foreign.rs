@@ -1,4 +1,4 @@
-//! Processes of another job or another run. They get no seat, since taking one would stop the rank's own process.
+//! Processes of another history. They get no seat, since taking one would stop the rank's own process.
 //!
 //! A process gets a member's seat only by settling with it. So one whose store has a commit that the member's history
 //! lacks holds back, and asks how that rank stands. It judges its store by itself: a rank that lags cannot tell a commit
@@ -31,26 +31,6 @@ pub(super) struct Provenance {
     timeline: Option<Timeline>,
     /// The history and the number of its last epoch, unless the job may have gone on without that.
     epoch: Option<(EpochId, u64)>,
-}
-
-/// The most that this process has heard of the stores of others.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Met {
-    Nothing,
-    /// One has been in an epoch.
-    History,
-    /// One has commits, and its process or its launcher is waiting to resume the job.
-    Commits,
-}
-
-impl Provenance {
-    fn shows(&self) -> Met {
-        match self.epoch {
-            _ if !self.given.is_empty() => Met::Commits,
-            Some(_) => Met::History,
-            None => Met::Nothing,
-        }
-    }
 }
 
 /// How this process's store stands to the running ranks that it has heard from.
@@ -129,20 +109,6 @@ impl Vetting {
 }
 
 impl Directory {
-    /// Whether `claim` would replace a member under another job's name, or from another launch. Its process is then told.
-    pub(super) fn refuses_name(&mut self, claim: &Claim) -> bool {
-        let rank = claim.member_info.rank;
-        let is_foreign = match self.seats.get(&rank) {
-            Some(seat) => seat.is_foreign(claim),
-            None => rank == self.member_info().rank && self.own.is_foreign(claim),
-        };
-        if is_foreign {
-            let has_same_name = self.seats.get(&rank).map_or(self.job(), |seat| seat.job()) == claim.job;
-            self.post(&claim.member_info, &Announcement::OtherJob(claim.job, has_same_name));
-        }
-        is_foreign
-    }
-
     /// The epoch that this process has begun, and its timeline.
     pub(super) fn served(&self) -> Option<(Box<Epoch>, Timeline)> {
         Some((self.epoch.clone()?, self.vetting.timeline.unwrap_or_default()))
@@ -172,7 +138,7 @@ impl Directory {
 
     /// Notes a process of another timeline, or with a commit which this rank's epoch did not begin with, for [`Directory::answer`].
     pub(super) fn note_store(&mut self, claim: &Claim, theirs: &Provenance) {
-        self.met = self.met.max(theirs.shows());
+        self.has_met_history |= theirs.epoch.is_some() || !theirs.given.is_empty();
         let is_mixed = self.vetting.is_other_timeline(theirs.timeline);
         let is_apart = |epoch: &Epoch| is_mixed || theirs.given.iter().any(|&it| !epoch.may_have(it));
         self.vetting.unanswered =

@@ -5,7 +5,6 @@ mod addressee;
 mod announce;
 mod asking;
 mod foreign;
-mod strangers;
 mod worlds;
 
 use super::fencing::{Change, Claim, Contender, Held, MemberSlot, Stamp, Verdict};
@@ -13,11 +12,11 @@ use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use crate::history::state::{CommitId, Epoch, Timeline};
 use asking::Asking;
-pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, BOND, SeatPost};
+pub(crate) use asking::{ASK_LIFE, Answer, BOND, SeatPost};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;
-pub(crate) use foreign::{Met, Standing, Vetting};
+pub(crate) use foreign::{Standing, Vetting};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -54,16 +53,16 @@ enum Announcement {
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
     Withdrawn(Stop),
-    /// A running job takes no process of this name for the receiver's rank. Another may have that address by now.
-    /// If the name is right, it is the receiver's command that differs.
-    OtherJob(u64, bool),
     /// This process has another roster, or none, and wants all the claims that the receiver knows.
     Lacking(Box<MemberInfo>),
     /// To the process of this name, whose store may be of another history than the epoch that this rank serves.
     Apart(Incarnation, Rank, (Box<Epoch>, Timeline), Standing),
     /// The sender means another world. It gives its address if it has not joined either, or may give way. A running world
     /// answers that, as the sender may be its only seed.
-    OtherWorld(Option<Box<MemberInfo>>),
+    OtherWorld {
+        waiting: Option<Box<MemberInfo>>,
+        seed_ports: Vec<u16>,
+    },
     /// A question or an answer of a takeover's poll, from a process that has no channel to the receiver.
     Poll(Box<MemberInfo>, Vec<u8>),
     Seat(Box<SeatPost>),
@@ -136,12 +135,10 @@ pub(crate) struct Directory {
     pub store: StoreKind,
     pub may_resize: bool,
     has_met_other_size: bool,
-    pub met: Met,
+    /// Another store, or a launcher, has shown that the job has been in an epoch.
+    pub has_met_history: bool,
     pub vetting: Vetting,
     asking: Box<Asking>,
-    stranger: Option<strangers::Stranger>,
-    /// This member has results to keep its seat for.
-    pub has_results: bool,
     /// Until then it does not know whether it will keep its seat, and passes no rival for its silence.
     pub truce_until: Time,
     /// While a post is handled: the ranks whose members need not be asked for their seats.
@@ -155,11 +152,11 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(member_info: MemberInfo, job: u64, seeds: Vec<SocketAddr>) -> Directory {
+    pub fn new(member_info: MemberInfo, seeds: Vec<SocketAddr>) -> Directory {
         Directory {
             seats: BTreeMap::new(),
             turn: member_info.rank,
-            own: Contender::new(member_info, job),
+            own: Contender::new(member_info),
             world: worlds::World::default(),
             seeds,
             contacts: Vec::new(),
@@ -192,11 +189,9 @@ impl Directory {
             store: StoreKind::Either,
             may_resize: false,
             has_met_other_size: false,
-            met: Met::Nothing,
+            has_met_history: false,
             vetting: Vetting::default(),
             asking: Box::default(),
-            stranger: None,
-            has_results: false,
             truce_until: Time::ZERO,
             vacant: Vec::new(),
             seat_post: None,
@@ -208,14 +203,6 @@ impl Directory {
 
     pub fn member_info(&self) -> &MemberInfo {
         self.own.member_info()
-    }
-
-    pub fn job(&self) -> u64 {
-        self.own.job()
-    }
-
-    pub fn set_command(&mut self, command: Option<coscatter_base::LaunchCommand>) {
-        self.own.set_command(command);
     }
 
     pub fn rename(&mut self, name: Incarnation) {
@@ -268,9 +255,6 @@ impl Directory {
 
     /// Takes in a claim that another rank holds, and says whether it holds its seat here too.
     fn overhear(&mut self, now: Time, claim: &Claim) -> bool {
-        if self.refuses_name(claim) {
-            return false;
-        }
         if !self.learn(now, claim) {
             return true;
         }
@@ -324,7 +308,6 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch, timeline: Option<Timeline>) {
         self.own.begin(epoch);
-        self.world.begin(epoch.history);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::of_member(epoch, timeline));
         self.store.begin();
         self.contacts.clear();
@@ -338,8 +321,6 @@ impl Directory {
         if member_info.job_config != self.member_info().job_config || rank.0 >= member_info.job_config.size {
             return false;
         }
-        let recalled = self.recalled.iter().map(|held| held.at(now)).find(|it| it.member_info.rank == rank);
-        let claim = recalled.iter().fold(claim, Claim::inheriting);
         // Whoever has a member's store is that member, or has outlived it: the store has a lock.
         let is_rival = |member: &Claim| {
             member.member_info.rank == rank && member.member_info.store != claim.member_info.store
@@ -373,9 +354,6 @@ impl Directory {
     fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
         if self.spares(now, rival) {
             return Verdict::Undecided;
-        }
-        if let Some(verdict) = self.meet_stranger(now, rival) {
-            return verdict;
         }
         let (version, lead) = (self.own.version(), self.own.lead());
         let unsettled = self.must_ask(rival).then(|| Box::new(self.own.clone()));
@@ -502,16 +480,6 @@ impl Directory {
             Announcement::Refused(stop) if !joined && !self.waits_out(&stop) => {
                 _ = self.refusal.get_or_insert((stop, now + LINGER / 4))
             }
-            Announcement::OtherJob(job, true)
-                if !joined && job == self.job() && !self.world.is_declared() =>
-            {
-                let cause = self.world.with_way_in(coscatter_base::LaunchCommand::REFUSAL);
-                self.refusal = Some((Stop::CannotJoin { rank: self.member_info().rank, cause }, now));
-            }
-            Announcement::OtherJob(job, false) if !joined && job == self.job() => {
-                let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
-                self.refusal = Some((Stop::Disagreement { rank: self.member_info().rank, its, jobs }, now));
-            }
             Announcement::Apart(name, speaker, (epoch, timeline), standing)
                 if name == self.member_info().incarnation =>
             {
@@ -564,9 +532,6 @@ impl Directory {
         if let Some(stop) = refusal {
             return self.post(&member_info, &Announcement::Refused(stop));
         }
-        if self.refuses_name(&claim) {
-            return;
-        }
         self.store.follow(store);
         self.note_store(&claim, provenance);
         let me = self.member_info().rank;
@@ -593,7 +558,7 @@ impl Directory {
         for claim in &others {
             if claim.member_info.rank != me {
                 self.overhear(now, claim);
-            } else if self.is_rival(claim) && !self.own.is_foreign(claim) {
+            } else if self.is_rival(claim) {
                 // A rank 0 that is the only seed hears of its predecessor in this way alone.
                 self.contest(now, &claim.as_hearsay(), now, true);
             }

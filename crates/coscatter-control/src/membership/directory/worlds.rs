@@ -2,7 +2,7 @@
 //! unless that is the receiver's. The rest says who then waits, who stops, and who gives way.
 
 use super::*;
-use coscatter_base::{EpochId, OtherId, WorldId, WorldStage};
+use coscatter_base::WorldId;
 
 /// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -18,61 +18,48 @@ pub(crate) struct World {
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
-    /// The history of the last running job that has sent a post.
-    met_job: Option<EpochId>,
-    /// The last post has shown another launch with this key at this rank's seeds.
-    has_met_launch: bool,
+    /// The last post has shown another job or launch with this key at this rank's seeds.
+    has_met_job: bool,
     /// Since when this rank has been found without its job, at each such meeting.
     stranded_at: Option<Time>,
 }
 
-impl World {
-    pub fn begin(&mut self, history: EpochId) {
-        // A world that needs no id sends none.
-        if self.id != WorldId::default() {
-            (self.id.stage, self.id.replaces) = (WorldStage::Running(history), None);
-        }
-    }
-
-    /// Whether the job that it has met is the one that the user has named.
-    pub fn is_declared(&self) -> bool {
-        self.met_job.is_some() && self.met_job == self.id.replaces
-    }
-
-    /// Adds to a refusal by that job how to join it all the same.
-    pub fn with_way_in(&self, refusal: &str) -> String {
-        let Some(EpochId(job)) = self.met_job else { return refusal.into() };
-        format!(
-            "{refusal}. To take the rank's place in the running job, add --replace={job:016x} to `coscatter run`"
-        )
-    }
+/// How another process's world differs from this one's.
+#[derive(Clone, Copy, PartialEq)]
+enum Other {
+    Job,
+    Launch,
+    Name,
 }
 
-fn cause(other: OtherId) -> String {
-    format!("the ranks that it has met are in another world: {}", other.explain())
+impl Other {
+    fn cause(self) -> &'static str {
+        match self {
+            Other::Job => {
+                "the ranks that it has met are of another job. To take a place in that job, give its id as COSCATTER_JOB \
+                 (or --job). Otherwise end that job, or give this one other seeds"
+            }
+            Other::Launch => "the ranks that it has met are of another launch of its job. End that one first",
+            Other::Name => {
+                "the ranks that it has met are in another world of its job: theirs has another name. If they belong with \
+                 this rank, give all the same COSCATTER_WORLD"
+            }
+        }
+    }
 }
 
 impl Directory {
     /// Whether a post from the world `id` is for this one.
     pub(super) fn admits(&mut self, now: Time, post: &Announcement, id: WorldId) -> bool {
-        if let WorldStage::Running(job) = id.stage {
-            self.world.met_job = Some(job);
-        }
-        let ours = &mut self.world.id;
-        let Some(other) = ours.compare(&id) else {
-            // So no claim of another launch reaches a roster by way of a rank that knows of none.
-            if self.epoch.is_none() {
-                ours.complete_from(&id);
-                if ours.replaces_in(&id) {
-                    self.own.disown_command();
-                }
-            }
-            return true;
+        let ours = self.world.id;
+        let other = match () {
+            _ if id.job != ours.job => Other::Job,
+            _ if id.launch.zip(ours.launch).is_some_and(|(its, ours)| its != ours) => Other::Launch,
+            _ if id.name != ours.name => Other::Name,
+            _ => return true,
         };
-        self.world.has_met_launch |= other == OtherId::Launch;
+        self.world.has_met_job |= other != Other::Name;
         match post {
-            // Another job has seeds of its own, where its ranks will meet.
-            _ if other == OtherId::Seeds => {}
             Announcement::Hello { claim, .. } => {
                 // The holder of the only seed greets nobody, and so is never told.
                 if self.epoch.is_none() {
@@ -80,58 +67,61 @@ impl Directory {
                 }
                 self.turn_away(&claim.member_info, other);
             }
-            Announcement::OtherWorld(waiting) => self.hear_of_other_world(now, other, waiting.as_deref()),
+            // At a seed that the other world lacks, this one's ranks can still meet.
+            Announcement::OtherWorld { waiting, seed_ports }
+                if self.seeds.iter().all(|seed| seed_ports.contains(&seed.port())) =>
+            {
+                self.hear_of_other_world(now, other, waiting.as_deref())
+            }
             _ => {}
         }
         false
     }
 
-    fn warn_of_other_world(&mut self, other: OtherId) {
+    fn warn_of_other_world(&mut self, other: Other) {
         if !std::mem::replace(&mut self.world.has_warned, true) {
-            tracing::warn!("this rank is waiting to join, but {}", cause(other));
+            tracing::warn!("this rank is waiting to join, but {}", other.cause());
         }
     }
 
-    /// A process whose job has gone may be left over, with a seed and a store that the job's next launch needs.
+    /// A process whose job has gone may be left over, with a seed that the next job needs.
     pub fn give_way_to_launch(&mut self, now: Time, is_stranded: impl FnOnce() -> bool) {
-        if std::mem::take(&mut self.world.has_met_launch) {
+        if std::mem::take(&mut self.world.has_met_job) {
             self.world.stranded_at = is_stranded().then(|| self.world.stranded_at.unwrap_or(now));
             self.is_superseded |= self.world.stranded_at.is_some_and(|at| now >= at + SECOND_LOOK);
         }
     }
 
-    fn may_give_way(&self, other: OtherId) -> bool {
-        other == OtherId::Launch && self.world.stranded_at.is_some()
+    fn may_give_way(&self, other: Other) -> bool {
+        other != Other::Name && self.world.stranded_at.is_some()
     }
 
     /// A rank that is in a `close` says nothing: the next world need only wait for it.
-    fn turn_away(&mut self, member_info: &MemberInfo, other: OtherId) {
+    fn turn_away(&mut self, member_info: &MemberInfo, other: Other) {
         if !self.world.is_leaving {
             let is_waiting = self.epoch.is_none() || self.may_give_way(other);
-            self.post(
-                member_info,
-                &Announcement::OtherWorld(is_waiting.then(|| self.member_info().clone().into())),
-            );
+            let waiting = is_waiting.then(|| self.member_info().clone().into());
+            let seed_ports = self.seeds.iter().map(SocketAddr::port).collect();
+            self.post(member_info, &Announcement::OtherWorld { waiting, seed_ports });
         }
     }
 
     /// A newcomer to a running world stops alone. Of two that wait, neither can know which is astray.
     ///
     /// A rank that may only be ahead waits too. If it stopped, it would go on, and stay a world ahead of the others.
-    fn hear_of_other_world(&mut self, now: Time, other: OtherId, waiting: Option<&MemberInfo>) {
-        let may_be_ahead = self.world.is_one_of_several && other == OtherId::Name;
+    fn hear_of_other_world(&mut self, now: Time, other: Other, waiting: Option<&MemberInfo>) {
+        let may_be_ahead = self.world.is_one_of_several && other == Other::Name;
         match waiting {
             Some(_) if self.may_give_way(other) => {}
             Some(member_info) if self.epoch.is_some() => self.turn_away(member_info, other),
             None if self.epoch.is_some() => {}
             _ if waiting.is_some() || may_be_ahead => {
                 self.warn_of_other_world(other);
-                self.world.turned_away_at.take_if(|_| other == OtherId::Launch);
+                self.world.turned_away_at.take_if(|_| other != Other::Name);
             }
             None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
-                let cause =
-                    if other == OtherId::Site { self.world.with_way_in(&cause(other)) } else { cause(other) };
-                self.refusal = Some((Stop::CannotJoin { rank: self.member_info().rank, cause }, now));
+                let stop = Stop::CannotJoin { rank: self.member_info().rank, cause: other.cause().into() };
+                self.refusal = Some((stop, now));
             }
             _ => {}
         }

@@ -13,7 +13,7 @@
 mod provenance;
 
 use crate::history::state::Epoch;
-use coscatter_base::{CommandRole, EpochId, Incarnation, LaunchCommand, MemberInfo, Time};
+use coscatter_base::{EpochId, Incarnation, MemberInfo, Time};
 use provenance::Provenance;
 use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
@@ -47,8 +47,8 @@ impl Ground {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub member_info: MemberInfo,
-    /// A digest of the job's name. Ranks may differ in it, as programs of one job do.
-    pub job: u64,
+    /// Saved states have room for a digest of the job's name here.
+    unused: u64,
     /// The process is at least this old.
     age: Duration,
     /// The history, the number and the id of the last epoch that it is known to have joined.
@@ -75,14 +75,6 @@ impl Claim {
         self.first_name
     }
 
-    pub fn age(&self) -> Duration {
-        self.age
-    }
-
-    pub fn history(&self) -> Option<EpochId> {
-        self.joined.map(|(history, ..)| history)
-    }
-
     pub fn stamp(&self) -> Stamp {
         Stamp(self.first_name, self.age)
     }
@@ -94,28 +86,7 @@ impl Claim {
 
     /// The claim, for one who has only been told of it.
     pub fn as_hearsay(&self) -> Claim {
-        Claim { provenance: self.provenance.witnessed(false), ..self.clone() }
-    }
-
-    /// The claim, with the command of the rank's `member` if it has none.
-    pub fn inheriting(self, member: &Claim) -> Claim {
-        let command = self.provenance.command().or(member.bequest());
-        Claim { provenance: Provenance::new(self.provenance.is_witnessed(), command), ..self }
-    }
-
-    /// Its command, for a successor.
-    fn bequest(&self) -> Option<LaunchCommand> {
-        self.provenance.command().map(|it| LaunchCommand { role: CommandRole::Inherited, ..it })
-    }
-
-    /// Whether this is a member's claim, and `rival` means another job.
-    fn is_foreign(&self, rival: &Claim) -> bool {
-        let is_other_launch = self
-            .provenance
-            .command()
-            .zip(rival.provenance.command())
-            .is_some_and(|(own, its)| !its.may_succeed(own));
-        self.provenance.is_witnessed() && (self.job != rival.job || is_other_launch)
+        Claim { provenance: Provenance::Hearsay, ..self.clone() }
     }
 
     fn ground(&self, rival: Incarnation) -> Option<Ground> {
@@ -188,10 +159,7 @@ impl Held {
             claim: Claim {
                 age,
                 joined,
-                provenance: Provenance::new(
-                    is_witnessed,
-                    news.provenance.command().or(known.provenance.command()),
-                ),
+                provenance: Provenance::new(is_witnessed),
                 ..if is_amended { news } else { known }
             },
             since: now,
@@ -247,15 +215,6 @@ impl MemberSlot {
         known.find(|held| held.claim.provenance.is_witnessed()).map(|held| held.at(now))
     }
 
-    pub fn job(&self) -> u64 {
-        self.holder.claim.job
-    }
-
-    /// Whether `claim` would replace a member of another job.
-    pub fn is_foreign(&self, claim: &Claim) -> bool {
-        [&self.holder].into_iter().chain(self.ousted.as_deref()).any(|held| held.claim.is_foreign(claim))
-    }
-
     /// Whether the holder is `claim`'s process, or is known to succeed it.
     pub fn knows_of(&self, claim: &Claim) -> bool {
         self.holder.claim.name() == claim.name() || self.holder.claim.has_settled_with(claim)
@@ -276,7 +235,6 @@ impl MemberSlot {
             return Change::Refused(rival.at(now).into());
         }
         self.unseated = None;
-        let claim = self.member(now).iter().fold(claim, Claim::inheriting);
         let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
         if last.claim.provenance.is_witnessed() {
             self.ousted = Some(last.into());
@@ -297,7 +255,7 @@ impl MemberSlot {
     pub fn join(&mut self, now: Time, member: Claim, epoch: &Epoch) {
         let member = Claim {
             joined: Some((epoch.history, epoch.number, epoch.id)),
-            provenance: member.provenance.witnessed(true),
+            provenance: Provenance::Witnessed,
             ..member
         };
         let known = std::mem::replace(self, MemberSlot::new(now, member));
@@ -326,16 +284,14 @@ pub(crate) struct Contender {
     former_names: Vec<Incarnation>,
     /// For each undecided rival: the date of the last news of it, and for how long it has been asked in vain.
     doubts: BTreeMap<Incarnation, (Time, Duration)>,
-    /// The number of the epoch whose member has left it its command.
-    inherited_in: Option<u64>,
 }
 
 impl Contender {
-    pub fn new(member_info: MemberInfo, job: u64) -> Contender {
+    pub fn new(member_info: MemberInfo) -> Contender {
         let (first_name, age, succeeds) = (member_info.incarnation, Duration::ZERO, Vec::new());
         let claim = Claim {
             member_info,
-            job,
+            unused: 0,
             age,
             joined: None,
             provenance: Provenance::Hearsay,
@@ -343,24 +299,11 @@ impl Contender {
             succeeds,
             version: 0,
         };
-        Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new(), inherited_in: None }
+        Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new() }
     }
 
     pub fn member_info(&self) -> &MemberInfo {
         &self.claim.member_info
-    }
-
-    pub fn job(&self) -> u64 {
-        self.claim.job
-    }
-
-    pub fn set_command(&mut self, command: Option<LaunchCommand>) {
-        self.claim.provenance = Provenance::new(false, command);
-    }
-
-    /// From now on it has only the command that it inherits.
-    pub fn disown_command(&mut self) {
-        self.set_command(self.claim.provenance.command().filter(|it| it.role == CommandRole::Inherited));
     }
 
     pub fn has_been_called(&self, name: Incarnation) -> bool {
@@ -369,11 +312,6 @@ impl Contender {
 
     pub fn claim(&self, now: Time) -> Claim {
         Claim { age: now, ..self.claim.clone() }
-    }
-
-    /// Whether this process is a member, and `rival` would replace it from another job.
-    pub fn is_foreign(&self, rival: &Claim) -> bool {
-        self.claim.is_foreign(rival)
     }
 
     pub fn version(&self) -> u32 {
@@ -392,7 +330,7 @@ impl Contender {
     /// It has begun `epoch`. To store one proves nothing: a rank 0 that wakes may finish a recovery that all have left.
     pub fn begin(&mut self, epoch: &Epoch) {
         self.claim.joined = Some((epoch.history, epoch.number, epoch.id));
-        self.claim.provenance = self.claim.provenance.witnessed(true);
+        self.claim.provenance = Provenance::Witnessed;
     }
 
     pub fn rename(&mut self, name: Incarnation) {
@@ -418,14 +356,8 @@ impl Contender {
         self.claim.version = self.claim.version.saturating_add(1);
     }
 
-    /// Settles with `rival` whatever their ages.
-    pub fn beat(&mut self, rival: &Claim) -> Verdict {
-        self.settle(rival.name(), Ground::Proof)
-    }
-
     /// Meets another process of this rank. The news of it was sent no earlier than `sent`.
     pub fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
-        self.inherit_command(rival);
         let (own, epochs) = (&self.claim, self.claim.compare_epochs(rival));
         if self.former_names.contains(&rival.name()) {
             return self.settle(rival.name(), Ground::Proof);
@@ -470,18 +402,6 @@ impl Contender {
             true if may_win && is_close => self.settle(rival.name(), by_wall_clock),
             true if may_win && waited < 10 * GRACE => Verdict::Undecided,
             true => Verdict::Yields,
-        }
-    }
-
-    /// A process without a command keeps that of the rank's last member, so that the job does not forget it.
-    fn inherit_command(&mut self, rival: &Claim) {
-        let own = self.claim.provenance;
-        let is_later = rival.joined.map(|(_, number, _)| number) > self.inherited_in;
-        if let Some(command) = rival.bequest().filter(|_| is_later)
-            && own.command().is_none_or(|it| it.role == CommandRole::Inherited)
-        {
-            self.claim.provenance = Provenance::new(own.is_witnessed(), Some(command));
-            self.inherited_in = rival.joined.map(|(_, number, _)| number);
         }
     }
 

@@ -11,10 +11,15 @@ fn process(wall_clock: u16) -> Contender {
     let (address, host) =
         (([10, 0, 0, 1], wall_clock).into(), HostName { name: String::new(), machine: 0, domain: None });
     let incarnation = Incarnation(wall_clock.into());
-    Contender::new(
-        MemberInfo { rank: Rank(1), incarnation, address, host, networks: Vec::new(), store: 0, job_config },
-        0,
-    )
+    Contender::new(MemberInfo {
+        rank: Rank(1),
+        incarnation,
+        address,
+        host,
+        networks: Vec::new(),
+        store: 0,
+        job_config,
+    })
 }
 
 fn epoch(number: u64) -> Epoch {

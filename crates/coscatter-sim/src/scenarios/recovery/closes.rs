@@ -33,6 +33,7 @@ fn a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run() {
         if is_news_lost {
             trial.pass(ms(6000));
         }
+        trial.job.permit = (durability == Stored).then_some(coscatter_base::Permit::Unspent);
         (0..2).for_each(|pid| restart(&mut trial.job, pid, fate, false));
         trial.job.net.heal(trial.now(), &cut);
         trial.pass(ms(10_000));

@@ -279,6 +279,7 @@ fn ranks_on_snapshots_cannot_tell_hung_originals_from_a_power_loss() {
         trial.pass(ms(1500));
         let stores = Vec::from_iter(images(&trial).iter().map(Image::moved));
         (0..2).filter(|_| has_lost_power).for_each(|pid| trial.job.kill(pid));
+        trial.job.permit = Some(coscatter_base::Permit::Lacking);
         trial.job.agenda.rng.seed(0);
         for (rank, store) in (0..).map(Rank).zip(stores) {
             trial.job.start(rank, 1, Disk::of(store));

@@ -425,18 +425,18 @@ fn an_old_disk_of_a_history_that_was_wiped_stops_the_job_that_has_begun_since() 
 }
 
 #[test]
-fn a_process_of_another_name_takes_no_rank_of_a_running_job() {
+fn a_process_of_another_job_takes_no_rank_of_a_running_job() {
     for (rank, is_dead) in [(0, true), (2, true), (2, false)] {
         let mut trial = job(&[0, 1, 2], 0);
         if is_dead {
             trial.job.kill(rank);
         }
-        trial.job.job_name = 1;
         let stranger = trial.start_afresh(rank as u32, rank);
+        let other = coscatter_base::WorldId { job: 1, ..Default::default() };
+        trial.job.processes[stranger].node.as_mut().unwrap().set_world(other, false);
         trial.pass(ms(8000));
-        assert!(matches!(trial.stop_of(stranger), Some(Stop::Disagreement { .. })), "rank {rank}");
+        assert!(matches!(trial.stop_of(stranger), Some(Stop::CannotJoin { .. })), "rank {rank}");
         assert!((0..3).all(|pid| trial.stop_of(pid).is_none()));
-        trial.job.job_name = 0;
         trial.job.kill(rank);
         trial.start_afresh(rank as u32, rank);
         trial.commit_among(&trial.newest());

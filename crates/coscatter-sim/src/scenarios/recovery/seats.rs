@@ -2,6 +2,7 @@
 
 use super::backups::join_all;
 use super::*;
+use coscatter_base::Permit;
 
 fn set_seeds(trial: &mut Trial, seeds: &[usize]) {
     trial.job.scenario = Scenario { seeds: seeds.to_vec(), ..Scenario::clone(&trial.job.scenario) }.into();
@@ -113,8 +114,8 @@ fn a_leftover_without_its_voters_gives_way_to_a_new_run() {
     }
 }
 
-/// The newcomers have a history of their own before rank 0 next greets their seed. Gives the members.
-fn begin_beside_the_job(lost: &[usize]) -> (Trial, Vec<Pid>) {
+/// The newcomers meet each other before rank 0 next greets their seed. Gives the members.
+fn begin_beside_the_job(permit: Permit, lost: &[usize]) -> (Trial, Vec<Pid>) {
     let mut trial = job(&[0, 1, 2], 0);
     let stores = trial.power_off();
     set_seeds(&mut trial, &[0, 3]);
@@ -122,33 +123,31 @@ fn begin_beside_the_job(lost: &[usize]) -> (Trial, Vec<Pid>) {
     join_all(&mut trial);
     trial.pass(ms(1500));
     set_seeds(&mut trial, &[3]);
+    trial.job.permit = Some(permit);
     (0..3).for_each(|rank| _ = trial.start_afresh(rank, 3));
-    join_all(&mut trial);
+    if permit == Permit::Unspent {
+        join_all(&mut trial);
+    }
     lost.iter().for_each(|&rank| trial.job.kill(members[rank]));
     trial.pass(ms(20_000));
     (trial, members)
 }
 
 #[test]
-fn a_whole_job_keeps_its_seats_against_a_younger_history() {
-    let (trial, members) = begin_beside_the_job(&[]);
-    assert!(members.iter().all(|&pid| misses_nobody(&trial, pid)), "the live job has been ousted");
-    let stops = Vec::from_iter(trial.newest().into_iter().map(|pid| trial.stop_of(pid)));
-    assert!(stops.iter().all(|stop| matches!(stop, Some(Stop::Forked { .. }))), "{stops:?}");
+fn a_job_keeps_its_seats_against_ranks_that_meet_unheard_even_if_it_lacks_one() {
+    for lost in [&[][..], &[2]] {
+        let (trial, members) = begin_beside_the_job(Permit::Lacking, lost);
+        assert!(members.iter().all(|&pid| trial.stop_of(pid).is_none()), "the live job has been ousted");
+        assert!(!lost.is_empty() || members.iter().all(|&pid| misses_nobody(&trial, pid)));
+        assert!(trial.newest().iter().all(|&pid| trial.stop_of(pid) == Some(Stop::NothingToResume)));
+    }
 }
 
 #[test]
 fn leftovers_that_give_way_to_another_history_name_the_commit_that_it_lacks() {
-    let (trial, members) = begin_beside_the_job(&[1, 2]);
+    let (trial, members) = begin_beside_the_job(Permit::Unspent, &[1, 2]);
     assert_eq!(trial.stop_of(members[0]), Some(Stop::Forked { ranks: vec![Rank(0)], round: Round(1) }));
     assert!(trial.newest().iter().all(|&pid| misses_nobody(&trial, pid)));
-}
-
-#[test]
-#[should_panic(expected = "the live job has been ousted")]
-fn known_issue_a_job_that_lacks_a_rank_gives_way_to_a_history_that_began_unheard() {
-    let (trial, members) = begin_beside_the_job(&[2]);
-    assert!(trial.stop_of(members[0]).is_none(), "the live job has been ousted");
 }
 
 /// All ranks start afresh at the seed, while all members but one are paused. Says whether those have their seats when they wake.
@@ -181,18 +180,11 @@ fn start_at_the_seeds_during_a_pause(awake: usize) -> bool {
 
 #[test]
 fn one_live_voter_of_a_job_that_has_left_its_seeds_keeps_a_new_history_from_beginning_there() {
-    let [goes_on, ..] = [0, 1, 2].map(start_at_the_seeds_during_a_pause);
-    assert!(goes_on);
+    assert!((0..3).all(start_at_the_seeds_during_a_pause), "a paused member has lost its seat");
 }
 
-#[test]
-#[should_panic(expected = "a paused member has lost its seat")]
-fn known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused() {
-    assert!((1..3).all(start_at_the_seeds_during_a_pause), "a paused member has lost its seat");
-}
-
-/// So many `ranks` of a job that has left its seed resume, and then all start afresh there. Gives those that resumed.
-fn start_at_the_seeds_during_a_resume(ranks: usize) -> (Trial, Vec<Pid>) {
+/// So many `ranks` of a job that has left its seed resume, and then all start afresh there.
+fn start_at_the_seeds_during_a_resume(ranks: usize) -> Trial {
     let mut trial = job(&[0, 1, 2], 0);
     trial.job.habits.rest_after = Some(Round(0));
     let stores = trial.power_off();
@@ -202,31 +194,31 @@ fn start_at_the_seeds_during_a_resume(ranks: usize) -> (Trial, Vec<Pid>) {
         trial.job.processes[pid].node.as_mut().unwrap().set_contacts(vec![crate::net::seed_address(0)]);
     }
     trial.pass(ms(5000));
+    trial.job.permit = Some(Permit::Lacking);
     for rank in 0..3 {
         let pid = trial.start_afresh(rank, 3);
         trial.job.processes[pid].node.as_mut().unwrap().await_heirs(ms(20_000));
     }
     trial.pass(ms(10_000));
-    (trial, members)
+    trial
 }
 
 #[test]
-fn a_job_that_has_resumed_keeps_its_seats_against_seeds_on_empty_stores() {
-    let (trial, members) = start_at_the_seeds_during_a_resume(3);
-    assert!(members.iter().all(|&pid| misses_nobody(&trial, pid) && trial.last_commit(pid).is_some()));
+fn seeds_on_empty_stores_join_a_job_that_has_resumed_in_turn_and_keep_its_commit() {
+    check_succession(&mut start_at_the_seeds_during_a_resume(3));
 }
 
 #[test]
 fn seeds_on_empty_stores_begin_no_history_beside_a_job_that_is_resuming() {
     for ranks in [1, 2] {
-        let (mut trial, _) = start_at_the_seeds_during_a_resume(ranks);
+        let mut trial = start_at_the_seeds_during_a_resume(ranks);
         trial.pass(ms(15_000));
         for pid in trial.newest() {
             assert!(
                 !trial.job.processes[pid].caller.has_joined,
                 "the job's commit has been dropped in silence"
             );
-            assert!(matches!(trial.stop_of(pid), Some(Stop::CannotJoin { .. })), "{:?}", trial.stop_of(pid));
+            assert_eq!(trial.stop_of(pid), Some(Stop::NothingToResume));
         }
     }
 }

@@ -18,12 +18,13 @@ use coscatter_base::Fault;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// What each rank adds to an allgather: room for a [`Machine`], two flags, a rank and a public key, or for a complaint.
+/// What each rank adds to an allgather: room for a [`Machine`], two flags and a public key, for an id, or for a complaint.
 const SLOT_BYTES: usize = 512;
 
 impl Config {
@@ -65,10 +66,9 @@ impl Config {
         let here = config.as_ref().map_err(Error::clone).and_then(|config| {
             let public_key = agreement.as_ref().map_err(Error::clone)?.public_key();
             let chosen = [config.is_stored(), config.store.is_some()];
-            let launched_as = config.enclosing.rank_among_more_than(size);
-            Ok((Machine::here(config.interface.as_deref())?, chosen, launched_as, public_key))
+            Ok((Machine::here(config.interface.as_deref())?, chosen, public_key))
         });
-        let (machines, chosen, launched_as, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<_>, Vec<Bits>) =
+        let (machines, chosen, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<Bits>) =
             group.share(here)?.into_iter().collect();
         let (mut config, agreement) = (config?, agreement?);
         if chosen.iter().any(|[is_stored, _]| *is_stored) {
@@ -84,7 +84,9 @@ impl Config {
         }
         (config.is_introduced, config.unknown_place) = (true, None);
 
-        let tasks = group.share(Ok(config.enclosing.tasks.clone()))?;
+        (config.rank, config.size) = (rank, size);
+        config.forget_launcher();
+        group.settle_job(&mut config)?;
         let watches =
             (rank == 0 || machines[rank].shares_loopback(&machines[0])) && config.interface.is_none();
         let readings = group.probe(watches)?;
@@ -106,12 +108,6 @@ impl Config {
         let (seed, secret) =
             (seeds[0].ok_or_else(|| garbled(0))?, agreement.secret(&public_keys, &differences));
 
-        (config.rank, config.size) = (rank, size);
-        config.forget_launcher();
-        // All ranks name their part of the launch after the first.
-        config.enclosing.places.iter_mut().for_each(|(rank, _)| *rank = launched_as[0].unwrap_or(*rank));
-        // Only those on one machine may have seen which task has started the launch.
-        config.enclosing.tasks = tasks.into_iter().max_by_key(Vec::len).unwrap_or_default();
         (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)
@@ -134,6 +130,25 @@ struct Group<F> {
 }
 
 impl<F: FnMut(&[u8], &mut [u8]) -> io::Result<()>> Group<F> {
+    /// Gives all ranks the id that any was given, or else one that is new. A launcher need not pass variables to all machines.
+    fn settle_job(&mut self, config: &mut Config) -> Result<()> {
+        let launched = config.own_start().map(|it| it.job.id.clone()).filter(|_| config.job.is_empty());
+        let is_launched = launched.is_some();
+        let own = launched.unwrap_or_else(|| config.job.clone());
+        let all = self.share(crate::new_job(None).map(|new| (own, new)))?;
+        let given = BTreeSet::from_iter(all.iter().map(|(id, _)| id).filter(|id| !id.is_empty()));
+        config.launch_id = given.is_empty().then(|| all[0].1.clone());
+        match Vec::from_iter(given)[..] {
+            [one, other, ..] => {
+                let problem = format!("is `{one}` on some ranks and `{other}` on others; a job has one id");
+                return Err(Error::bad_setting("COSCATTER_JOB", problem));
+            }
+            [id] if !is_launched && config.job.is_empty() => config.inherit_job(id),
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Makes the probing allgathers. A rank that `watches` gets its traffic before the first, and after each.
     fn probe(&mut self, watches: bool) -> Result<Vec<connections::Traffic>> {
         let mut readings = Vec::from_iter(watches.then(connections::Traffic::now));

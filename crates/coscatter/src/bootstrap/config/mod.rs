@@ -2,29 +2,22 @@
 
 mod default_store;
 mod durability;
-mod marks;
-mod program;
 mod seeds;
 mod start;
 mod table;
 #[cfg(test)]
 mod tests;
-mod traits;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
 pub(crate) use crate::bootstrap::launchers::{LOCATOR, ancestors_below_launcher};
 pub use default_store::{TEMPORARY_STORE, is_temporary};
 pub use durability::Durability;
-pub use marks::{LAUNCH, LaunchMarks};
-pub(crate) use program::is_broadcast_copy;
 pub(crate) use seeds::MovedSeeds;
 pub use seeds::known_seeds_variable;
-pub use start::{EARLIER_CLOSES, LAUNCHERS_RESTARTS, launch_variable};
-pub(crate) use traits::LaunchTraits;
-pub use traits::NamedTraits;
+pub use start::{LAUNCH, LAUNCHERS_RESTARTS, LaunchedJob};
 
 use crate::bootstrap::key::Key;
-use crate::bootstrap::launchers::{Enclosing, Launch, Nearest, Placement, Variables};
+use crate::bootstrap::launchers::{Launch, Nearest, OUR_LAUNCHER, Placement, Variables};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;
@@ -67,11 +60,11 @@ pub struct Config {
     pub ports: Option<RangeInclusive<u16>>,
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: none, so nothing is stored.
     pub store: Option<PathBuf>,
-    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
-    /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
+    /// `COSCATTER_JOB`: the id of the job to join or resume, from [`new_job`](crate::new_job) or [`World::job`](crate::World::job).
+    /// Default: empty, for a new job of the ranks of one launch. See [the whole rule](crate::reference::launching).
     pub job: String,
-    /// `COSCATTER_WORLD`: only ranks with the same name join each other, and a store is refused to any other. Default: the
-    /// program with its arguments, and `job` if that was set. See [the whole rule](crate::reference::launching).
+    /// `COSCATTER_WORLD`: only ranks with the same name join each other, and a store is refused to any other. Default: `main`.
+    /// A process that a rank's script has started must give one.
     pub world: Option<String>,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
@@ -107,10 +100,8 @@ pub struct Config {
     /// If they are not, the job can split. Default: none.
     pub lost: Option<coscatter_base::LostStores>,
     pub(crate) planted: Option<Bug>,
-    /// What `job` is unless the user sets it. There is none once `COSCATTER_JOB` is set, perhaps to the default.
-    default_job: Option<String>,
-    /// Stands for the command line in the world's default name, if that says nothing about the program.
-    pub(crate) inherited_command: Option<String>,
+    /// What `job` was in the environment.
+    inherited_job: String,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// Why the launcher's rank and size can't be trusted. A communicator has its own.
@@ -127,16 +118,18 @@ pub struct Config {
     pub(crate) temporary_folder: Option<PathBuf>,
     /// What another launcher says about the job.
     launch: Option<Launch>,
-    /// It has none if it was started by hand, or joins from a communicator.
+    /// That launcher's name, once the settings are complete.
+    other_launcher: Option<&'static str>,
+    /// What that launcher or a communicator calls this start of all ranks, if anything.
+    pub(crate) launch_id: Option<String>,
+    /// If `coscatter run` has started this rank.
     pub(crate) start: Option<Box<Start>>,
-    pub(crate) enclosing: Enclosing,
     /// It is the environment that has set `durability`, and not the program.
     is_durability_inherited: bool,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        let job = program::name();
         Config {
             rank: 0,
             size: 1,
@@ -147,7 +140,7 @@ impl Default for Config {
             interface: None,
             ports: None,
             store: None,
-            job: job.clone(),
+            job: String::new(),
             world: None,
             durability: Durability::default(),
             policy: Policy::default(),
@@ -163,8 +156,7 @@ impl Default for Config {
             resize: false,
             lost: None,
             planted: None,
-            default_job: Some(job),
-            inherited_command: None,
+            inherited_job: String::new(),
             held_port: None,
             unknown_place: None,
             not_alone: None,
@@ -174,7 +166,8 @@ impl Default for Config {
             temporary_folder: None,
             launch: None,
             start: None,
-            enclosing: Enclosing::default(),
+            other_launcher: None,
+            launch_id: None,
             is_durability_inherited: false,
         }
     }
@@ -230,11 +223,10 @@ impl Config {
             .collect();
         let as_text = Variables::from_iter(&variables);
         let placement = Placement::find(&as_text, nearest.as_ref())?;
-        let enclosing = marks::enclosing(&as_text, placement.is_by_ours);
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
         let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours).map(Box::new);
-        let mut config = Config { temporary_folder, start, enclosing, ..Config::default() };
+        let mut config = Config { temporary_folder, start, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
             let value = value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?;
             match as_text.get(seeds::KNOWN).filter(|_| name == "COSCATTER_SEEDS") {
@@ -242,6 +234,7 @@ impl Config {
                 None => config.set(name, value)?,
             }
         }
+        config.inherited_job = config.job.clone();
         config.is_durability_inherited = has("COSCATTER_DURABILITY");
         if config.is_stored() {
             config.durability = Durability::Stored;
@@ -267,21 +260,24 @@ impl Config {
         Ok(config)
     }
 
-    /// Gives the job another default name, for an interpreter that knows its script.
-    #[doc(hidden)] // For Python.
-    pub fn set_default_job(&mut self, name: String) {
-        (self.job, self.default_job) = (name.clone(), Some(name));
+    /// Whether the program has chosen the job's id for this join.
+    pub(crate) fn sets_job(&self) -> bool {
+        !self.job.is_empty() && self.job != self.inherited_job
     }
 
-    /// Names the world after the command of the process that has spawned this one, unless that is empty.
-    #[doc(hidden)] // For Python.
-    pub fn set_inherited_command(&mut self, command: String) {
-        self.inherited_command = Some(command).filter(|it| !it.is_empty());
+    /// Takes an id that the program has not chosen.
+    pub(crate) fn inherit_job(&mut self, id: &str) {
+        (self.job, self.inherited_job) = (id.into(), id.into());
     }
 
-    /// The job's name, if the user has chosen it.
-    pub(crate) fn given_job(&self) -> Option<&String> {
-        Some(&self.job).filter(|&job| !job.is_empty() && self.default_job.as_ref() != Some(job))
+    /// What `coscatter run` has said, if this is the world of its ranks, and not one that a rank makes beside that.
+    pub(crate) fn own_start(&self) -> Option<&Start> {
+        self.start.as_deref().filter(|it| (it.rank, it.job.size) == (self.rank, self.size))
+    }
+
+    /// The name of the innermost launcher of this rank. A communicator's ranks have none, since they can't miss each other's join.
+    pub(crate) fn launcher(&self) -> Option<&'static str> {
+        self.other_launcher.or(self.start.as_ref().map(|_| OUR_LAUNCHER)).filter(|_| !self.is_introduced)
     }
 
     /// The seeds as they were written, which is the same on all machines, wherever the names lead.
@@ -290,21 +286,9 @@ impl Config {
         Some(text.split(',').map(str::trim).collect())
     }
 
-    /// Those of `coscatter run`, or under any other launcher or none those of this process.
-    #[inline(never)] // The caller's stack may be small.
-    pub(crate) fn launch_traits(&self) -> LaunchTraits {
-        match self.start.as_ref().filter(|it| it.place.is_some()) {
-            Some(start) => start.marks.traits.clone(),
-            None => {
-                let store = self.store.as_ref().and_then(|it| std::path::absolute(it).ok());
-                NamedTraits::here(store.as_deref()).digests()
-            }
-        }
-    }
-
     /// No other world can have the key of one that joins from a communicator.
     pub(crate) fn forget_launcher(&mut self) {
-        (self.launch, self.start, self.not_alone) = (None, None, None);
+        (self.launch, self.other_launcher, self.not_alone) = (None, None, None);
     }
 
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
@@ -312,22 +296,17 @@ impl Config {
         if let Some(error) = self.unknown_place.take().or(self.not_alone.take().filter(|_| self.size == 1)) {
             return Err(error);
         }
+        self.other_launcher = self.launch.as_ref().map(|it| it.launcher).or(self.other_launcher);
         let Some(mut launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
-        let start = self.start.get_or_insert_default();
-        start.launcher = launch.launcher;
-        start.launch += &launch.id;
-        start.marks.allocation = launch.allocation.take();
         if launch.is_named {
-            start.name = Some(launch.id.clone());
-        } else if start.place.is_none() {
-            start.is_anonymous = true;
-            // Jobs that differ only in their names then have their own seeds and keys too.
-            launch.id.extend(self.world.as_deref().filter(|_| !launch.id.is_empty()));
+            self.launch_id = Some(launch.id.clone());
+        } else if !launch.id.is_empty() {
+            // Jobs that differ only in their ids then have their own seeds and keys too.
+            launch.id += &self.job;
         }
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
             self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;
-            start.drawn = self.seeds.clone();
         }
         if self.key.is_none() {
             let key =
@@ -366,7 +345,7 @@ impl Config {
         } else if !(2..=JobConfig::MAX_KEEP).contains(&keep) {
             refuse("COSCATTER_KEEP", &format!("is {keep}, but must be from 2 to {}", JobConfig::MAX_KEEP))
         } else if self.job.len() > MAX_NAME_BYTES {
-            refuse("COSCATTER_JOB", &format!("is too long; give a name of up to {MAX_NAME_BYTES} bytes"))
+            refuse("COSCATTER_JOB", &format!("is too long; an id has up to {MAX_NAME_BYTES} bytes"))
         } else if !TIMEOUTS.contains(&timeout) {
             refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
         } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {

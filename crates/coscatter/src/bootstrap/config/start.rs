@@ -1,68 +1,67 @@
-//! The start of a rank by a launcher. The rank may be a script, which runs one process after another.
+//! The start of a rank by `coscatter run`. The rank may be a script, which runs one process after another.
 
-use super::marks::{self, LAUNCH, LaunchMarks};
-use crate::bootstrap::launchers::OUR_LAUNCHER;
+use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
-use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+
+/// The variable in which `coscatter run` gives a random name of its own, its job, and its store.
+pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
 
 /// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
 pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
 
-/// The variable in which `coscatter run` says which worlds had closed in its default store before it started.
-pub const EARLIER_CLOSES: &str = "EARLIER_CLOSES_OF_COSCATTER";
-
-/// What `coscatter run` puts in its ranks' environment, so that they know what their scripts have changed.
-pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
-    let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
-    value.push(store);
-    (LAUNCH, value)
+/// What a launcher tells its ranks about their job. It is no setting, so that the other jobs of a rank's script don't inherit it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LaunchedJob {
+    /// The job's id.
+    pub id: String,
+    /// The launcher has drawn that, so it is the permit too.
+    pub is_drawn: bool,
+    /// The job's number of ranks.
+    pub size: usize,
+    /// The launcher has all of them.
+    pub is_whole: bool,
 }
 
-#[derive(Clone, Default)]
+impl LaunchedJob {
+    /// The variable [`LAUNCH`], and its value.
+    pub fn variable(&self, store: &Path) -> (&'static str, OsString) {
+        let job = serde_json::to_string(self).expect("text and numbers can be encoded");
+        let mut value = OsString::from(format!("{}\t{job}\t", &crate::Key::new_secret()[..16]));
+        value.push(store);
+        (LAUNCH, value)
+    }
+
+    /// That in this process's environment.
+    pub fn of_launcher() -> Option<LaunchedJob> {
+        Some(read(&std::env::var_os(LAUNCH)?)?.1)
+    }
+}
+
+fn read(value: &OsStr) -> Option<(String, LaunchedJob, PathBuf)> {
+    let mut words = value.as_bytes().splitn(3, |&byte| byte == b'\t').map(OsStr::from_bytes);
+    let (launch, job) = (words.next()?.to_str()?, serde_json::from_slice(words.next()?.as_bytes()).ok()?);
+    Some((launch.into(), job, words.next()?.into()))
+}
+
+#[derive(Clone)]
 pub(crate) struct Start {
     /// Tells this launch from others on the machine.
     pub launch: String,
-    /// The name of the innermost launcher.
-    pub launcher: &'static str,
-    /// The rank and the size that `coscatter run` gave.
-    pub place: Option<(usize, usize)>,
+    pub job: LaunchedJob,
+    pub rank: usize,
     /// See [`LAUNCHERS_RESTARTS`].
-    pub restarts: Option<u32>,
-    /// The store that it gave.
-    pub store: Option<PathBuf>,
-    /// See [`EARLIER_CLOSES`].
-    pub earlier_closes: Option<String>,
-    /// The launcher's name for the job, if all ranks get the same.
-    pub name: Option<String>,
-    /// Nothing tells this launch from another, so the user must.
-    pub is_anonymous: bool,
-    pub marks: LaunchMarks,
-    /// The seeds that were drawn from that.
-    pub drawn: Vec<SocketAddr>,
+    pub restarts: u32,
+    pub store: PathBuf,
 }
 
 impl Start {
     /// Gives nothing unless `coscatter run` has started this rank.
     pub(super) fn by_ours<'a>(variable: impl Fn(&str) -> Option<&'a OsString>) -> Option<Start> {
         let rank = variable(super::LAUNCHED_RANK)?.to_str()?.parse().ok()?;
-        let mut words = variable(LAUNCH)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
-        let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
-        let store = std::path::absolute(words.next()?).ok();
-        let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
-        let earlier_closes = variable(EARLIER_CLOSES).and_then(|it| Some(it.to_str()?.to_owned()));
-        let marks = marks::read(variable(marks::VARIABLE).and_then(|it| it.to_str()));
-        Some(Start {
-            name: marks.is_whole.then(|| launch.clone()),
-            marks,
-            launch,
-            launcher: OUR_LAUNCHER,
-            place: Some((rank, size)),
-            restarts,
-            store,
-            earlier_closes,
-            ..Start::default()
-        })
+        let (launch, job, store) = read(variable(LAUNCH)?)?;
+        let restarts = variable(LAUNCHERS_RESTARTS)?.to_str()?.parse().ok()?;
+        Some(Start { launch, job, rank, restarts, store })
     }
 }

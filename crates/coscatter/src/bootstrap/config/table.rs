@@ -26,9 +26,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_INTERFACE", |config, text| text::name(text).map(|name| config.interface = Some(name))),
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
-    ("COSCATTER_JOB", |config, text| {
-        text::name(text).map(|name| (config.job, config.default_job) = (name, None))
-    }),
+    ("COSCATTER_JOB", |config, text| text::name(text).map(|id| config.job = id)),
     ("COSCATTER_WORLD", |config, text| text::name(text).map(|name| config.world = Some(name))),
     ("COSCATTER_DURABILITY", |config, text| {
         choice(text, DURABILITIES).map(|it| (config.durability, config.is_durability_inherited) = (it, false))

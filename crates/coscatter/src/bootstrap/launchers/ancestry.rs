@@ -18,11 +18,7 @@ pub(super) fn field(pid: &str, name: &str) -> Option<String> {
 
 /// The ids of this process's ancestors, the nearest first.
 pub(crate) fn ancestors() -> impl Iterator<Item = String> {
-    ancestors_of("self")
-}
-
-pub(super) fn ancestors_of(pid: &str) -> impl Iterator<Item = String> + use<> {
-    std::iter::successors(field(pid, "PPid:"), |pid| field(pid, "PPid:"))
+    std::iter::successors(field("self", "PPid:"), |pid| field(pid, "PPid:"))
 }
 
 /// A field of a process's `stat`, by its number in proc(5).
@@ -34,20 +30,6 @@ fn statistic(pid: &str, number: usize) -> Option<String> {
 /// When a process started, in ticks since the boot.
 pub(crate) fn started_at(pid: &str) -> Option<String> {
     statistic(pid, 22)
-}
-
-/// A name that no other process has, on any machine or after any boot.
-pub(crate) fn lasting_name(pid: &str) -> Option<String> {
-    Some(format!("{} {pid} {}", boot()?, started_at(pid)?))
-}
-
-pub(super) fn boot() -> Option<String> {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
-}
-
-/// The ids of the processes that began this one's session and its group. They may have ended.
-pub(super) fn leaders() -> impl Iterator<Item = String> {
-    [6, 5].into_iter().filter_map(|number| statistic("self", number))
 }
 
 /// Whether a process leads a session that has a terminal.

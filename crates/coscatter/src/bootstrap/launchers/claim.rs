@@ -33,20 +33,6 @@ impl Variables {
         self.0.get(name).map(|value| value.trim())
     }
 
-    /// Those that may say which case a program is to compute.
-    pub(crate) fn of_case(&self) -> impl Iterator<Item = (&str, &str)> {
-        // `perf` overwrites this one for its child.
-        let is_perfs = |name: &str| name == "PREFIX" && self.is_below_perf();
-        self.0
-            .iter()
-            .map(|(name, value)| (&**name, value.trim()))
-            .filter(move |(name, _)| !super::ambient::is_ambient(name) && !is_perfs(name))
-    }
-
-    pub(super) fn is_below_perf(&self) -> bool {
-        self.has("PERF_BUILDID_DIR")
-    }
-
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -108,11 +94,6 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    /// The rank and the size.
-    pub fn place(&self) -> Option<(usize, usize)> {
-        Some((self.rank.number().ok()?, self.size.as_ref()?.number().ok()?))
-    }
-
     pub fn is_alone(&self) -> bool {
         self.size.as_ref().is_some_and(|size| size.number().is_ok_and(|size| size == 1))
     }

@@ -1,6 +1,6 @@
 //! Finds the launchers' daemons among this process's ancestors.
 
-use super::ancestry::{ancestors, ancestors_of, command_line, field, program_name};
+use super::ancestry::{ancestors, command_line, field, program_name};
 use super::claim::Variables;
 use super::known::{LAUNCHERS, SUPERVISOR};
 
@@ -37,16 +37,11 @@ pub(crate) struct Nearest {
 
 impl Nearest {
     pub fn find() -> Option<Nearest> {
-        Nearest::above("self").map(|(_, nearest)| nearest)
-    }
-
-    /// That of any process, with its id.
-    pub(super) fn above(process: &str) -> Option<(String, Nearest)> {
-        let mut child = process.to_owned();
-        for pid in ancestors_of(process) {
+        let mut child = "self".to_owned();
+        for pid in ancestors() {
             if let Some(daemon) = Daemon::of(&pid) {
                 let handed_down = Variables::of_process(&child).unwrap_or_default();
-                return Some((pid, Nearest { daemon, handed_down }));
+                return Some(Nearest { daemon, handed_down });
             }
             child = pid;
         }

@@ -51,19 +51,6 @@ pub(super) const LAUNCHERS: &[Launcher] = &[
     Launcher { is_convention: true, ..launcher("a PMIx launcher", OPEN_MPI, pmix) },
 ];
 
-/// The daemons that a user starts. Any other is started by its launcher, perhaps by way of another, as `mpirun` uses `srun`.
-pub(super) const COMMANDS: &[&str] = &["mpirun", "mpiexec", "orterun", "prterun", "mpirun_rsh"];
-
-/// Launchers, each with one whose variables it may set beside its own.
-pub(super) const IMITATIONS: &[(&str, &str)] = &[
-    ("Flux", "mpirun"),
-    ("Flux", "Cray PALS"),
-    ("srun", "Cray PALS"),
-    ("srun", "aprun"),
-    ("Cray PALS", "aprun"),
-    ("mpiexec", "mpirun_rsh"),
-];
-
 /// The parents of ranks under the launchers that have no `daemons`: programs, or Python's scripts and modules.
 /// They only show that a process whose environment was cleared may be a rank.
 pub(super) const AGENTS: &[(&str, &[&str])] = &[

@@ -31,8 +31,6 @@ pub(crate) struct Launch {
     pub rank_variable: &'static str,
     /// The id tells this launch from others, and all ranks have it.
     pub is_named: bool,
-    /// The scheduler's id for the job in which it runs.
-    pub allocation: Option<String>,
     /// The launcher's name.
     pub launcher: &'static str,
     pub(super) machines: Machines,
@@ -73,7 +71,7 @@ impl Launch {
         let advice = "give all ranks the same secret, here or in COSCATTER_KEY_FILE";
         if self.id.is_empty() {
             let (launcher, more) =
-                (self.launcher(), "and a COSCATTER_WORLD of their own, or join from a communicator");
+                (self.launcher(), "and a COSCATTER_JOB from `coscatter new`, or join from a communicator");
             return Err(format!("{launcher} does not tell this job from your others; {advice}, {more}"));
         }
         let folder =
@@ -83,7 +81,11 @@ impl Launch {
             secret.map_err(|error| format!("cannot use {}/key ({error}); {advice}", folder.display()))?;
         // Their ports tell apart the worlds of one launch. It is a set, since a seed's name may fail on some ranks.
         let ports: BTreeSet<u16> = seeds.iter().map(SocketAddr::port).collect();
-        Ok(Key::derived(format!("{} {} {ports:?}", secret.trim(), self.id).as_bytes()))
+        Ok(Key::derived(
+            blake3::hash(&coscatter_base::codec::encode(&(secret.trim(), &self.id, ports)))
+                .to_hex()
+                .as_bytes(),
+        ))
     }
 }
 

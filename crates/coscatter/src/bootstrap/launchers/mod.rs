@@ -4,29 +4,25 @@
 //! variables, so [`nesting`] picks the innermost claim. The invariant: a process is a world of one only if no
 //! launcher that may have started it says otherwise, or leaves the size open.
 
-mod ambient;
 mod ancestry;
 mod claim;
 mod daemon;
-mod enclosing;
 mod known;
 mod launch;
 mod launched;
 mod nesting;
 mod script;
-mod tasks;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use ancestry::{LOCATOR, ancestors, lasting_name, started_at};
+pub(crate) use ancestry::{LOCATOR, ancestors, started_at};
 pub(crate) use claim::Variables;
 pub(crate) use daemon::{Nearest, ancestors_below_launcher};
-pub(crate) use enclosing::Enclosing;
 pub use known::LAUNCHED_RANK;
 pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
-pub(crate) use launched::{Launched, is_started_by, launched_process, start_id};
-pub(crate) use script::{Script, change, variables_of_case, variables_of_launch};
+pub(crate) use launched::{is_in_interactive_shell, is_started_by};
+pub(crate) use script::script_of;
 
 use crate::error::{Error, Result};
 use nesting::Innermost;
@@ -77,7 +73,6 @@ impl Placement {
                 is_named: !(claim.id.is_empty() || claim.is_id_shared),
                 id: claim.id,
                 rank_variable: claim.rank.name,
-                allocation: Enclosing::allocation(variables),
                 launcher: launcher.name,
                 machines: claim.machines,
                 home: variables.get("HOME").map(PathBuf::from),

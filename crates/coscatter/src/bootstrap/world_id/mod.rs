@@ -1,234 +1,177 @@
-//! A world has one id, used once. This works out a join's [`WorldId`] from the launch and a name, and who asks for its store.
+//! Works out which job and which world a join means. A job has one id, and begins once:
+//!
+//! 1. A start without an id is a new job. It needs one launch that has all the ranks, and empty stores.
+//! 2. A start with an id joins or resumes that job. It begins it only by a permit: see `store::permit`.
+//! 3. A launcher's id goes only to the process that it started. A script's child names its world.
 //!
 //! A join with a higher `COSCATTER_RESTARTS` means the same world again. Any other second use of a name may mean any
 //! case, since a rank may have passed over one. It is refused: here within a process, and by [`used`] within a rank.
 //! A refusal lasts, or a loop of tries would get past it.
 
-mod runs;
 mod used;
 
 pub use crate::os::notes::remove_stale_ids;
 
-use crate::bootstrap::config::{Config, is_broadcast_copy};
-use crate::bootstrap::launchers::{
-    Script, change, is_started_by, lasting_name, launched_process, start_id, variables_of_case,
-    variables_of_launch,
-};
+use crate::bootstrap::config::Config;
+use crate::bootstrap::key::Key;
+use crate::bootstrap::launchers::{is_in_interactive_shell, is_started_by};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
-use crate::store::{Applicant, Attempt};
-use coscatter_base::{CaseVariables, WorldId, WorldStage};
+use crate::store::{MAIN_WORLD, job_in_store, new_job, quoted, world_name};
+use coscatter_base::WorldId;
+use coscatter_base::codec::encode;
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
-use std::fmt::Debug;
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// This process's last join, by a digest of where it was, and by one of its name.
 static LAST_JOINS: Mutex<BTreeMap<u64, BTreeMap<u64, LastJoin>>> = Mutex::new(BTreeMap::new());
 
 struct LastJoin {
-    count: u32,
+    is_refused: bool,
     restarts: u32,
-    /// A forked child inherits the counts, and is another process all the same.
-    pid: u32,
 }
 
-/// Posts and the names of files are open to others, who must not be able to try out guesses.
-pub(crate) fn keyed(key: &crate::Key, value: &dyn Debug) -> u64 {
-    first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]))
+/// How a join has come by its job's id.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum Origin {
+    /// The id is new with this start, or is another launcher's, which can recur.
+    #[default]
+    New,
+    /// `coscatter run` has drawn it for this launch, which has that store.
+    Launch(PathBuf),
+    /// The user has given it.
+    Given,
 }
 
 /// One call of the join.
 #[derive(Clone, Default)]
 pub(crate) struct Joining {
+    /// It is empty if the ranks have no way to agree on one.
+    pub job: String,
+    pub origin: Origin,
+    pub world: String,
     pub id: WorldId,
     /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
     pub is_one_of_several: bool,
-    /// See [`LaunchCommand::digest`](coscatter_base::LaunchCommand::digest).
-    pub command: Option<u64>,
-    pub applicant: Applicant,
-    /// The digest of the name, and the count among the worlds with this store.
-    in_store: (u64, u32),
     /// Keeps the id from the rank's other processes, for as long as it is open.
     pub reservation: Option<Arc<CloseOnFork>>,
 }
 
 impl Joining {
-    /// Counts the call, and uses up its id. Call it before anything can fail on this rank alone.
+    /// Counts the call, and uses up its name. Call it before anything can fail on this rank alone.
     #[inline(never)] // Its hashers are large, and the caller's stack may be small.
     pub fn begin(config: &Config) -> Result<Joining> {
-        let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
-        let ([as_called, name], ranks) = (names(config, script.as_ref()), (config.rank, config.size));
-        let in_store = (as_called, count((ranks, &config.store), as_called, config.restarts).count);
-        let mut joining = Joining { applicant: applicant(config, name), in_store, ..Joining::default() };
-        let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
+        let (job, origin) = job_of(config)?;
+        let world = world_name(&job, config.world.as_deref()).to_owned();
+        let mut joining = Joining { job, origin, world, ..Joining::default() };
+        let key = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced);
+        // With no peers to mistake, a join can only mistake a store. It means to resume if the program has set the id.
+        let may_mistake_store = joining.origin != Origin::New && config.is_stored() && !config.sets_job();
+        if joining.job.is_empty() || (key.is_none() && !may_mistake_store) {
             return Ok(joining);
-        };
-        let keyed = |value: &dyn Debug| keyed(key, value);
-        // A set of ports, since a seed's name may lead to other addresses on other machines.
-        let place = keyed(&(ranks, BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()))));
-        let counted = count(place, name, config.restarts);
-        if counted.count > 0 {
-            return Err(used_name("this process has used this world's name"));
         }
-        let id = &mut joining.id;
-        (id.name, joining.is_one_of_several) = (keyed(&name), !counted.is_first);
-        let Some(start) = &config.start else { return Ok(joining) };
-        if start.is_anonymous && config.world.is_none() {
+        // A set of ports, since a seed's name may lead to other addresses on other machines.
+        let ports = BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()));
+        let place = digest(&(config.rank, config.size, &joining.job, key.map(|it| keyed(it, &ports))));
+        let name = digest(&(place, &joining.world));
+        joining.is_one_of_several = count(place, name, config.restarts)?;
+        if let Some(key) = key {
+            let launch = config.launch_id.as_ref().map(|it| keyed(key, it));
+            joining.id = WorldId { job: keyed(key, &joining.job), name: keyed(key, &joining.world), launch };
+        }
+        let Some(launcher) = config.launcher() else { return Ok(joining) };
+        let is_child = !is_started_by(launcher, config.rank);
+        if is_child && config.size == 1 && is_in_interactive_shell(launcher) {
+            return Ok(joining);
+        }
+        if is_child && config.world.is_none() {
             let problem = format!(
-                "is needed, since {} does not tell this launch from your others, and two could be summed; give all its \
-                 ranks a name that no other job has, or give torchrun such an --rdzv-id",
-                start.launcher
+                "is needed, since {launcher} has not started this process itself, but a script or a wrapper, which could \
+                 pass over a case. Give each case of a script its own name. For a single case, set \
+                 COSCATTER_WORLD={MAIN_WORLD}, or start the program with `exec`"
             );
             return Err(Error::bad_setting("COSCATTER_WORLD", problem));
         }
-        if config.world.is_none() && !is_started_by(start.launcher, config.rank) {
-            let problem =
-                "is needed, since the launcher has started a script or a wrapper, and not this process";
-            return Err(Error::bad_setting("COSCATTER_WORLD", problem));
+        // A leftover of the job's last launch holds none of this one's names.
+        let start = config.start.as_ref().map(|it| (&it.launch, it.restarts));
+        let name = digest(&(start, &config.launch_id, name));
+        let this_use = digest(&(name, config.restarts));
+        if !used::claim(launcher, is_child, name, this_use)? {
+            return Err(used_name("an earlier process of this rank has used this world's name"));
         }
-        id.replaces = start.marks.job;
-        if config.world.is_none() {
-            let earlier_runs = runs::earlier(config).map(|it| it.all);
-            id.stage =
-                WorldStage::Beginning { earlier_runs, variables: case_variables(key, script.as_ref()) };
-        }
-        id.launch = start.name.as_ref().map(|it| keyed(it));
-        id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
-            Some(written) => Some(keyed(&written)),
-            None => id.launch.filter(|_| start.drawn == config.seeds),
-        };
-        if config.world.is_none() {
-            [id.allocation, id.folder] =
-                [&start.marks.allocation, &start.marks.folder].map(|it| it.as_ref().map(|it| keyed(it)));
-        }
-        joining.command = start.marks.command_of(config.rank, config.world.is_some()).map(|it| keyed(&it));
-        let in_launch = keyed(&(&start.launch, place, name));
-        let this_use = keyed(&(in_launch, config.restarts));
-        joining.is_one_of_several |=
-            used::claim(script.as_ref(), (in_launch, this_use), counted.is_first_of_name)?
-                .ok_or_else(|| used_name("an earlier process of this rank has used this world's name"))?;
+        joining.is_one_of_several |= is_child;
         joining.reservation = used::reserve(this_use)?.map(Arc::new);
         Ok(joining)
     }
 
-    /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.
-    pub fn folder(&self) -> String {
-        format!("world-{:016x}-{}", self.in_store.0, self.in_store.1)
+    /// Fails if the job has no id.
+    pub fn demand_id(&self, config: &Config) -> Result<()> {
+        if !self.job.is_empty() {
+            return Ok(());
+        }
+        let store = config.store.as_deref().filter(|_| config.is_stored());
+        let cure = match store.and_then(job_in_store) {
+            Some(job) => format!("To resume the job in its store, set COSCATTER_JOB={}", quoted(&job)),
+            None => format!(
+                "For a new job, run COSCATTER_JOB=$(coscatter new{}) once on rank 0's machine, and give that id to all ranks",
+                store.map_or(String::new(), |it| format!(" {}", quoted(&it.to_string_lossy())))
+            ),
+        };
+        let problem =
+            format!("is needed, since no launcher tells these ranks from those of your other jobs. {cure}");
+        Err(Error::bad_setting("COSCATTER_JOB", problem))
     }
 }
 
-#[inline(never)] // As for `Joining::begin`.
-fn case_variables(key: &crate::Key, script: Option<&Script>) -> Box<CaseVariables> {
-    let digest = |it: &[String; 2]| *keyed(key, it).to_le_bytes().first_chunk().expect("it has 8 bytes");
-    let digests = |variables: Vec<[String; 2]>| variables.iter().map(digest).collect();
-    let given = digests(script.map_or_else(variables_of_case, Script::variables_of_case));
-    let launch = variables_of_launch().map(|(depth, variables)| (depth, digests(variables)));
-    Box::new(CaseVariables::new(digests(variables_of_case()), &given, launch))
-}
-
-fn applicant(config: &Config, name: u64) -> Applicant {
-    let is_first_of_size = count((&config.store, config.size), 0, 0).is_first;
-    let is_resized_in_place = !count(&config.store, 0, 0).is_first && is_first_of_size && config.resize;
-    let is_compared = config.store.is_some() && config.enclosing.is_launched && !is_resized_in_place;
-    let attempt = is_compared.then(launched_process).flatten().and_then(|pid| {
-        let earlier = runs::earlier(config).unwrap_or_default();
-        let cases = [digest((name, earlier.all)), digest((name, earlier.alike))];
-        let by_ours =
-            config.start.as_ref().and_then(|it| Some(digest((&it.launch, it.place?, it.restarts?))));
-        let (start, start_id) = (digest(lasting_name(&pid)?), by_ours.or_else(|| start_id().map(digest)));
-        let attempt = Attempt { start, start_id, cases, restarts: config.restarts };
-        let store = std::path::absolute(config.store.as_ref()?).ok()?;
-        Some((attempt, used::notes_of(&pid).note(digest((store, config.rank, name)))))
+fn job_of(config: &Config) -> Result<(String, Origin)> {
+    if !config.job.is_empty() {
+        return Ok((config.job.clone(), Origin::Given));
+    }
+    let launched = config.own_start().map(|start| {
+        let origin = if start.job.is_drawn { Origin::Launch(start.store.clone()) } else { Origin::Given };
+        (start.job.id.clone(), origin)
     });
-    Applicant {
-        job: config.job.clone(),
-        world: config.world.clone(),
-        part: config.enclosing.part(config.size),
-        attempt,
-        has_own_folder: config.launchers_folder().is_some(),
-        has_lease: false,
+    let new = |id| Ok((id, Origin::New));
+    let of_launch = |launch: &String| new(format!("{:016x}", digest(launch)));
+    match (launched, &config.start) {
+        (Some((id, Origin::Given)), _) => Ok((id, Origin::Given)),
+        _ if let Some(launch) = &config.launch_id => of_launch(launch),
+        (Some(launched), _) => Ok(launched),
+        _ if config.size == 1 => new(new_job(None)?),
+        // The program has made a world of some of the launch's ranks.
+        (_, Some(start)) if start.job.is_whole => of_launch(&start.launch),
+        _ => new(String::new()),
     }
 }
 
 fn used_name(how: &str) -> Error {
     let problem = format!(
-        "{how}, so two cases could be summed. Give each case its own COSCATTER_WORLD. To try one case again, raise \
+        "{how}, so two cases could be confused. Give each case its own COSCATTER_WORLD. To try one case again, raise \
          COSCATTER_RESTARTS for each try. Until this rank is started anew, the name stays refused"
     );
     Error::bad_setting("COSCATTER_WORLD", problem)
 }
 
-struct Counted {
-    /// The earlier joins of that name in that place, but for restarts.
-    count: u32,
-    /// This process has not called the join in that place yet, under any name.
-    is_first: bool,
-    is_first_of_name: bool,
-}
-
-/// Worlds in different places never meet, and a rank may be in only some of them. So each place has its own counts.
-fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
+/// Notes this process's use of `name`, and says whether it has called the join in that `place` before, under any.
+fn count(place: u64, name: u64, restarts: u32) -> Result<bool> {
     let mut all = LAST_JOINS.lock().unwrap_or_else(PoisonError::into_inner);
-    let (by_name, pid) = (all.entry(digest(place)).or_default(), std::process::id());
-    let (is_first, last) = (by_name.is_empty(), by_name.remove(&name));
-    let count = last.as_ref().map_or(0, |last| last.count.saturating_add((restarts <= last.restarts).into()));
-    by_name.insert(name, LastJoin { count, restarts, pid });
-    Counted { count, is_first, is_first_of_name: last.is_none_or(|last| last.pid != pid) }
+    let by_name = all.entry(place).or_default();
+    let has_called = !by_name.is_empty();
+    let is_refused = by_name.get(&name).is_some_and(|last| last.is_refused || restarts <= last.restarts);
+    by_name.insert(name, LastJoin { is_refused, restarts });
+    if is_refused { Err(used_name("this process has used this world's name")) } else { Ok(has_called) }
 }
 
-/// Digests of the world's name. They leave out the store and the working folder that a launcher gave, which each machine
-/// may have for itself. The first names folders. The second is for other ranks, on whose machine `python` may be `python3`.
-fn names(config: &Config, script: Option<&Script>) -> [u64; 2] {
-    if let Some(world) = &config.world {
-        return [given_name(world); 2];
-    }
-    let [folder, store] = script.map(Script::changes).unwrap_or_default();
-    let command =
-        config.inherited_command.as_ref().map_or_else(|| command(std::env::args_os()), |it| vec![it.into()]);
-    let paths = [subfolder(config), folder, store];
-    [command.clone(), usual(command)].map(|command| {
-        lasting_digest(
-            &Vec::from_iter(config.given_job().map(OsString::from).into_iter().chain(command)),
-            &paths,
-        )
-    })
+/// Posts and the names of files are open to others, who must not be able to try out guesses.
+pub(crate) fn keyed(key: &Key, value: &impl Serialize) -> u64 {
+    first_word(key.tag(&[b"world id", &encode(value)]))
 }
 
-/// Both of those, for this `COSCATTER_WORLD`.
-pub(crate) fn given_name(world: &str) -> u64 {
-    lasting_digest(&[world.into()], &[None])
-}
-
-/// It names folders of stores, so it is part of the stored format.
-fn lasting_digest(words: &[OsString], paths: &[Option<PathBuf>]) -> u64 {
-    let words = Vec::from_iter(words.iter().map(|word| word.as_bytes()));
-    let paths = Vec::from_iter(paths.iter().map(|path| Some(path.as_ref()?.as_os_str().as_bytes())));
-    first_word(blake3::hash(&postcard::to_allocvec(&(words, paths)).expect("lists of bytes can be encoded")))
-}
-
-fn usual(mut command: Vec<OsString>) -> Vec<OsString> {
-    command.iter_mut().take(1).filter(|program| *program == "python").for_each(|program| program.push("3"));
-    command
-}
-
-fn command(mut words: impl Iterator<Item = OsString>) -> Vec<OsString> {
-    let program = words.next().filter(|it| !is_broadcast_copy(it.as_ref()));
-    let program = program.and_then(|path| Some(Path::new(&path).file_name()?.to_owned()));
-    program.into_iter().chain(words).collect()
-}
-
-/// The part of the store's path below the one that `coscatter run` gave, if there is such a part.
-fn subfolder(config: &Config) -> Option<PathBuf> {
-    let store = std::path::absolute(config.store.as_ref()?).ok()?;
-    let launchers = config.start.as_ref()?.store.as_ref()?;
-    change(&store, launchers).filter(|it| it.is_relative())
-}
-
-fn digest(value: impl Debug) -> u64 {
-    first_word(blake3::hash(format!("{value:?}").as_bytes()))
+/// It is the same in every build.
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
+    first_word(blake3::hash(&encode(value)))
 }
 
 fn first_word(hash: blake3::Hash) -> u64 {

@@ -1,11 +1,10 @@
 use super::*;
-use crate::Key;
 use std::net::SocketAddr;
 
-/// Rank 0 of two, with a key and a store that no other test has.
+/// Rank 0 of two, with an id that no other test has.
 fn config() -> Config {
     let mut config = Config::default();
-    (config.size, config.key, config.store) = (2, Some(Key::random()), Some(Key::new_secret().into()));
+    (config.size, config.key, config.job) = (2, Some(Key::random()), new_job(None).unwrap());
     config.seeds = vec![SocketAddr::from(([127, 0, 0, 1], 7))];
     config
 }
@@ -45,43 +44,40 @@ fn each_name_rank_key_and_seed_can_be_used_once() {
 }
 
 #[test]
-fn the_worlds_name_goes_before_the_jobs_and_the_command() {
-    let name_with = |settings: &[(&str, &str)]| {
-        let mut config = Config::default();
-        settings.iter().for_each(|(name, value)| config.set(name, value).unwrap());
-        names(&config, None)
+fn ranks_compare_the_job_and_the_name_and_a_world_without_one_is_main() {
+    let (first, mut restarts) = (config(), 0);
+    let mut id_with = |job: &str, world: Option<&str>| {
+        let mut config = first.clone();
+        restarts += 1;
+        (config.job, config.world, config.restarts) = (job.into(), world.map(Into::into), restarts);
+        id(&config)
     };
-    let (world, job) = ("COSCATTER_WORLD", "COSCATTER_JOB");
-    assert_eq!(name_with(&[(world, "a"), (job, "b")]), name_with(&[(world, "a")]));
-    assert_ne!(name_with(&[(job, "a")]), name_with(&[(job, "b")]));
-    // So the ranks of a job that has stores can be given a name, and keep them.
-    assert_ne!(name_with(&[(job, &Config::default().job)]), name_with(&[]));
-
-    let mut interpreted = Config::default();
-    interpreted.set_default_job("tide.py".into());
-    assert_eq!(names(&interpreted, None), name_with(&[]));
+    let plain = id_with("a", None);
+    let others = [id_with("a", Some("main")), id_with("b", None), id_with("a", Some("b"))];
+    assert_eq!(others.map(|it| it == plain), [true, false, false]);
 }
 
 #[test]
-fn a_join_from_a_communicator_has_no_id() {
+fn ranks_that_are_started_by_hand_need_an_id_and_a_world_of_one_draws_its_own() {
+    let mut config = config();
+    config.job.clear();
+    let refusal = Joining::begin(&config).unwrap().demand_id(&config).unwrap_err().to_string();
+    assert!(refusal.contains("COSCATTER_JOB=$(coscatter new)"), "{refusal}");
+    let [first, second] = [(); 2].map(|()| Joining::begin(&Config::default()).unwrap().job);
+    assert!(!first.is_empty() && first != second);
+}
+
+#[test]
+fn an_inherited_id_serves_one_unnamed_case_of_a_process_even_without_peers() {
+    let mut config = Config::default();
+    config.store = Some("results".into());
+    config.inherit_job(&new_job(None).unwrap());
+    assert_eq!([(); 2].map(|()| Joining::begin(&config).is_ok()), [true, false]);
+}
+
+#[test]
+fn a_join_from_a_communicator_sends_no_id() {
     let mut config = config();
     config.is_introduced = true;
     assert_eq!([id(&config), id(&config)], [WorldId::default(), WorldId::default()]);
-}
-
-#[test]
-fn a_script_that_only_goes_down_from_its_folder_has_made_the_same_change_on_every_machine() {
-    let change = |path: &str, first: &str| change(path.as_ref(), first.as_ref());
-    assert_eq!([change("/a/x/", "/a"), change("/b/./x", "/b")], [Some("x".into()), Some("x".into())]);
-    assert_eq!([change("/a/", "/a"), change("", "")], [None, None]);
-    assert_eq!([change("/b", "/a"), change("/b", "")], [Some("/b".into()), Some("/b".into())]);
-}
-
-#[test]
-fn a_worlds_folder_has_the_same_name_in_every_build() {
-    let mut config = config();
-    config.world = Some("dé".into());
-    // One word of three bytes, and one path that is absent.
-    let digest = first_word(blake3::hash(b"\x01\x03d\xc3\xa9\x01\x00"));
-    assert_eq!(Joining::begin(&config).unwrap().folder(), format!("world-{digest:016x}-0"));
 }

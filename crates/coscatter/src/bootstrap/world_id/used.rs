@@ -1,55 +1,43 @@
-//! The ids that a launched rank has used. A launcher may start a script, which runs one process after another.
+//! The names that a launched rank has used. A launcher may start a script, which runs one process after another.
 //!
-//! Each use is a note, whose name has a digest under the job's key, so no other user can take it first. The name also
-//! says which script it is, since a launcher's id for a job can recur.
+//! `coscatter run` keeps them in its [`Ledger`]. Under any other launcher each use is a note, whose name says which script
+//! it is, since a launcher's id for a job can recur.
 
-use crate::bootstrap::launchers::{Script, started_at};
+use crate::bootstrap::launchers::{OUR_LAUNCHER, script_of, started_at};
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
+use crate::os::ledger::Ledger;
 use crate::os::notes::{FOLDER, Notes};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use std::io;
 
-/// Gives nothing if the rank has had `id` before, or has been refused any id of that `name`. Otherwise says whether it
-/// has a script, which may run other cases.
+/// False if the rank has made `this_use` before, or has been refused any use of that `name`.
 ///
-/// A process's later ids need no record: one that follows it would be refused the first.
-pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: bool) -> Result<Option<bool>> {
-    let notes = own_notes(script);
-    let [refusal, record] = [name, id].map(|it| notes.note(it));
-    // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
-    let outcome = if refusal.exists() {
-        Err(Errno::EXIST)
-    } else if script.is_some() && is_first {
-        record.create()
-    } else if record.exists() {
-        Err(Errno::EXIST)
-    } else {
-        Ok(())
+/// No process follows the one that the launcher started, so only a child's use is recorded. But a shell may have become
+/// its own last case, by `exec`.
+pub(super) fn claim(launcher: &str, is_child: bool, name: u64, this_use: u64) -> Result<bool> {
+    let judge = |has: &dyn Fn(u64) -> bool, add: &dyn Fn(u64) -> io::Result<()>| {
+        if has(name) || has(this_use) {
+            // If there is no room for this, there is none for the next try's record either.
+            let _ = add(name);
+            return Ok(false);
+        }
+        if is_child { add(this_use).map(|()| true) } else { Ok(true) }
     };
-    match outcome {
-        Ok(()) => Ok(Some(script.is_some() || notes.count() > 0)),
-        Err(Errno::EXIST) => {
-            // If there is no inode for this, there is none for the next try's record either.
-            let _ = refusal.create();
-            Ok(None)
-        }
-        Err(error) => {
-            let doing = format!(
-                "recording in {FOLDER} which world this rank's script has come to (a script that ends with `exec PROGRAM` \
-                 needs no record)"
-            );
-            Err(Error::from_io(doing, error))
-        }
+    if let Some(ledger) = Ledger::of_launcher().filter(|_| launcher == OUR_LAUNCHER) {
+        let judged = ledger.words().and_then(|words| judge(&|it| words.contains(&it), &|it| ledger.add(it)));
+        return judged.map_err(|error| Error::from_io("telling the launcher of this world", error));
     }
-}
-
-pub(super) fn own_notes(script: Option<&Script>) -> Notes {
-    notes_of(&script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone()))
-}
-
-pub(super) fn notes_of(pid: &str) -> Notes {
-    Notes::of(pid, &started_at(pid).unwrap_or_default())
+    let pid = script_of(launcher).unwrap_or_else(|| std::process::id().to_string());
+    let notes = Notes::of(&pid, &started_at(&pid).unwrap_or_default());
+    judge(&|it| notes.note(it).exists(), &|it| Ok(notes.note(it).create()?)).map_err(|error| {
+        let doing = format!(
+            "recording in {FOLDER} which world this rank's script has come to (a script that ends with `exec PROGRAM` \
+             needs no record)"
+        );
+        Error::from_io(doing, error)
+    })
 }
 
 /// Fails if a living process has `id`, as the rank has whose daemon or background job this is. The id is the name of a

@@ -26,7 +26,7 @@ use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Found;
 use crate::transport::{HeldSeeds, Net, NetConfig};
 use alarm::Alarm;
-use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Settings, Uptime};
+use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Permit, Settings, Uptime};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::fork;
@@ -74,9 +74,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let opened =
         is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds)).transpose()?;
     let observer = boxed(|| Observer::new(config, &key))?;
-    let traits = config.launch_traits().keyed(&key);
-    let mut net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
-    net.launch_traits = traits;
+    let net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
     set_going(config, settings, joining, Parts { opened, observer, net, subscriber, clock, wall_clock })
 }
 
@@ -95,32 +93,20 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let Parts { opened, observer, net, subscriber, clock, wall_clock } = parts;
     let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
     let is_stored = opened.is_some();
-    let (folder, opened, found, beside) = if let Some(opened) = opened {
-        let Opened { folder, store, found, beside } = *opened;
-        (Some(folder), Some(store), found, beside)
+    let (opened, found, beside, permit, renewal) = if let Some(opened) = opened {
+        let Opened { store, found, beside, permit, renewal } = *opened;
+        (Some(store), found, beside, permit, renewal)
     } else {
-        (
-            None,
-            None,
-            Found {
-                id: random()?,
-                location: Default::default(),
-                saved: None,
-                blocks: Vec::new(),
-                has_damaged: false,
-            },
-            Default::default(),
-        )
+        let found = Found {
+            id: random()?,
+            location: Default::default(),
+            saved: None,
+            blocks: Vec::new(),
+            has_damaged: false,
+        };
+        (None, found, None, Permit::Unneeded, None)
     };
-    let Joining { is_one_of_several, command, .. } = *joining;
-    // A default store is started again only by the command that its launcher has printed.
-    let has_history = !found.blocks.is_empty() || (found.saved.is_some() && !config.names_store());
-    // A replacement that has joined before goes on with the command that it inherited then.
-    let is_replacement = config.start.as_ref().is_some_and(|it| it.marks.job.is_some());
-    let stored_history = found.saved.as_deref().and_then(coscatter_control::history_of);
-    let world = coscatter_base::WorldId { stored_history, ..joining.id.clone() };
-    let command = command.filter(|_| !(has_history && is_replacement));
-    let command = command.map(|digest| coscatter_base::LaunchCommand::new(digest, has_history));
+    let Joining { id: world, is_one_of_several, .. } = *joining;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
     let stack = callers_stack()?;
@@ -134,15 +120,15 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     };
     let store = opened.map(|store| store.serve(report)).transpose()?;
 
-    let boot = boot(config, &settings, &net, found, (&clock, wall_clock))?;
+    let boot = boot(config, &settings, &net, (found, permit), (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let moved_seeds = MovedSeeds::of(config)?;
     let engine_requests = requests.clone();
     // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
     // One box for all would first be put together on that stack.
-    let (boot, folder) = (Box::new(boot), Box::new(folder));
+    let boot = Box::new(boot);
     let thread = threads::spawn("coscatter", move || {
-        let (boot, net, observer, folder) = (*boot, *net, *observer, *folder);
+        let (boot, net, observer) = (*boot, *net, *observer);
         let mut logs = Logs::share(subscriber);
         let (requests, mut store) = (engine_requests, store);
         let shared = Arc::new(Shared::new(alarm, stack, &logs));
@@ -150,7 +136,6 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
             let mut node = Node::new(settings, boot);
             node.set_world(world, is_one_of_several);
-            node.set_command(command);
             node.set_names_store(is_stored && names_store);
             if may_resize {
                 node.allow_resize();
@@ -170,7 +155,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
-            store.close_after(move || folder.iter().for_each(|it| it.note_close()));
+            store.close_after(move || renewal.iter().for_each(|it| it.renew()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);
         }
         crate::os::logs::flush(&logs.subscriber());
@@ -199,7 +184,7 @@ fn boot(
     config: &Config,
     settings: &Settings,
     net: &Net,
-    found: Found,
+    (found, permit): (Found, Permit),
     (clock, wall_clock): (&Clock, Duration),
 ) -> Result<StartupState> {
     let member_info = MemberInfo {
@@ -216,7 +201,7 @@ fn boot(
     Ok(StartupState {
         uptime,
         member_info,
-        job: crate::store::name_digest(&config.job),
+        permit,
         seeds: config.seeds.clone(),
         location: found.location,
         saved: found.saved,

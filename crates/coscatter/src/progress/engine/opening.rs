@@ -5,15 +5,15 @@
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::store_folder::StoreFolder;
-use crate::bootstrap::world_id::Joining;
+use crate::bootstrap::world_id::{Joining, Origin};
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
 use crate::os::stack::boxed;
 use crate::os::threads;
-use crate::store::{Found, Store, await_release};
+use crate::store::{Applicant, Found, PermitFile, Resumes, Store, await_release};
 use crate::transport::{HeldSeeds, StandIn};
-use coscatter_base::{OtherStore, Settings};
+use coscatter_base::{OtherStore, Permit, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -23,10 +23,12 @@ const STAND_IN_AFTER: Duration = Duration::from_secs(1);
 const STAND_IN_TURN: Duration = Duration::from_millis(20);
 
 pub(super) struct Opened {
-    pub folder: StoreFolder,
     pub store: Store,
     pub found: Found,
     pub beside: Option<Vec<OtherStore>>,
+    pub permit: Permit,
+    /// The permit that a close renews, since it removes the stores.
+    pub renewal: Option<Box<PermitFile>>,
 }
 
 /// `seeds` gets those that this rank has held throughout.
@@ -42,12 +44,11 @@ pub(super) fn open(
 ) -> Result<Box<Opened>> {
     *seeds = HeldSeeds::take(config.interface.as_deref(), &config.seeds);
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
-    let (its, its_key, subscriber) =
-        (boxed(|| Ok(config.clone()))?, key.clone(), tracing::dispatcher::get_default(Clone::clone));
+    let (its, subscriber) = (boxed(|| Ok(config.clone()))?, tracing::dispatcher::get_default(Clone::clone));
     let joining = Box::new(joining.clone());
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
-        let _ = report.send(threads::contain(|| open_here(&its, &its_key, &joining)).flatten());
+        let _ = report.send(threads::contain(|| open_here(&its, &joining)).flatten());
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
@@ -90,35 +91,39 @@ fn stand_in_at(seeds: HeldSeeds, config: &Config, settings: &Settings, key: &Key
     StandIn::bind(super::net_config(config, settings, key.clone(), seeds)).map(Box::new)
 }
 
-fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
+fn open_here(config: &Config, joining: &Joining) -> Result<Box<Opened>> {
     let root = config.store.clone().unwrap_or_default();
-    move |error| Error::from_io(format!("choosing a store in {}", root.display()), error)
-}
-
-fn open_here(config: &Config, key: &Key, joining: &Joining) -> Result<Box<Opened>> {
-    loop {
-        let folder = StoreFolder::choose(config, key, joining).map_err(unchosen(config))?;
-        let mut applicant = joining.applicant.clone();
-        applicant.has_lease = crate::observe::has_lease(config);
-        // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
-        if config.resize && !applicant.has_lease {
-            await_release(folder.place.path(), config.join_timeout / 2);
-        }
-        let (mut store, found) = Store::open(folder.place.clone(), applicant)?;
-        if !folder.is_outdated().map_err(unchosen(config))? {
-            folder.prepare_close();
-            store.in_use = folder.in_use.clone();
-            if config.rank == 0
-                && found.blocks.is_empty()
-                && let Some(other) = folder.other_open_world(config)
-            {
-                tracing::warn!(
-                    "this world does not resume the results in {}, which are of a world with another name or count",
-                    other.display()
-                );
-            }
-            let beside = store.has_neighbours().then(|| store.look_beside());
-            return Ok(Box::new(Opened { folder, beside, store, found }));
-        }
+    let StoreFolder { place, in_use } = StoreFolder::choose(config, joining)
+        .map_err(|error| Error::from_io(format!("choosing a store in {}", root.display()), error))?;
+    let Joining { job, world, origin, .. } = joining;
+    let find_permit = || match origin {
+        Origin::New => None,
+        Origin::Launch(top) => PermitFile::find(&root, job, world, Some(top)),
+        Origin::Given => PermitFile::find(&root, job, world, None),
+    };
+    let resumes = match origin {
+        Origin::New => Resumes::Nothing,
+        // Until it has begun, a store that records no job can't be this one's.
+        Origin::Launch(_) if !find_permit().is_some_and(|it| it.is_spent()) => Resumes::Recorded,
+        Origin::Launch(_) | Origin::Given => Resumes::Unrecorded,
+    };
+    let has_lease = crate::observe::has_lease(config);
+    // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
+    if config.resize && !has_lease {
+        await_release(place.path(), config.join_timeout / 2);
     }
+    let (mut store, found) =
+        Store::open(place, Applicant { job: job.clone(), world: world.clone(), resumes, has_lease })?;
+    // Only now, since the store's last process could have spent it.
+    let file = (config.rank == 0).then(find_permit).flatten();
+    store.unspent_permit = file.clone().filter(|it| !it.is_spent());
+    store.in_use = in_use.into_iter().chain(file.iter().flat_map(PermitFile::files)).collect();
+    let permit = match origin {
+        Origin::New => Permit::Unneeded,
+        _ if store.unspent_permit.is_some() => Permit::Unspent,
+        _ => Permit::Lacking,
+    };
+    let beside = store.has_neighbours().then(|| store.look_beside());
+    let renewal = file.filter(|_| !config.names_store()).map(Box::new);
+    Ok(Box::new(Opened { store, found, beside, permit, renewal }))
 }

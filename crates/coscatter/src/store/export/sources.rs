@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use crate::store::entries::{self, open_in};
-use crate::store::restore::is_store;
+use crate::store::job::is_store;
 use crate::store::{block, foreign, names, state};
 use bytes::Bytes;
 use coscatter_base::codec::{decode, decode_prefix};

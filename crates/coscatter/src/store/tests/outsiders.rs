@@ -123,7 +123,7 @@ fn the_ranks_of_a_machine_together_see_all_stores_beside_theirs_and_each_only_a_
     assert!(seen.iter().all(|some| some.len() <= 16) && all.into_iter().eq(100..140));
     let (other_job, _) = Store::open(Place::Given(root.path().join("rank-4")), "other").unwrap();
     let seen = other_job.look_beside();
-    assert!(!seen.is_empty() && seen.iter().all(|it| it.job == Some(name_digest("job"))));
+    assert!(!seen.is_empty() && seen.iter().all(|it| it.other_owner.as_deref() == Some("COSCATTER_JOB=job")));
 }
 
 fn saved_in(folder: &Path) -> Store {

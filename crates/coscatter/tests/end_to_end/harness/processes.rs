@@ -69,6 +69,13 @@ impl Job {
         all.retain(|(name, _)| {
             *name != "COSCATTER_STORE" || !settings.contains(&("COSCATTER_DURABILITY", "bare"))
         });
+        let given = |name: &str| settings.iter().find(|it| it.0 == name).map(|it| it.1);
+        let store =
+            given("COSCATTER_STORE").map_or(Some(folder.path()), |it| (!it.is_empty()).then(|| it.as_ref()));
+        match given("COSCATTER_JOB") {
+            Some(job) => store.into_iter().for_each(|it| coscatter::observe::grant_permit(it, job).unwrap()),
+            None => all.push(("COSCATTER_JOB", super::threads::job_in(store))),
+        }
         all.extend(settings.iter().map(|&(name, value)| (name, value.to_owned())));
         Job { running: BTreeMap::new(), hosts, clock_hours: 0, settings: all, folder }
     }
@@ -92,6 +99,11 @@ impl Job {
     /// Changes a setting for the processes that start from now on.
     pub fn set(&mut self, name: &'static str, value: String) {
         self.settings.push((name, value));
+    }
+
+    /// Lets the job begin in its present store, again if need be, as a copy of its unused permit would.
+    pub fn permit(&self) {
+        super::threads::permit(self.setting("COSCATTER_STORE").as_ref(), self.setting("COSCATTER_JOB"));
     }
 
     pub fn spawn(&mut self, rank: usize) {

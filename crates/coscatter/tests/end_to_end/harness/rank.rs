@@ -180,6 +180,7 @@ fn become_ordinary(files: Option<u64>) {
         let seeds = std::env::var("COSCATTER_SEEDS").unwrap();
         let user = 62_000 + codec::checksum(seeds.as_bytes()) % 3000;
         std::os::unix::fs::chown(std::env::temp_dir(), Some(user), None).unwrap();
+        std::os::unix::fs::chown(std::env::temp_dir().join("job-id"), Some(user), None).unwrap();
         // SAFETY: it takes no pointers. The C library changes the user of all threads.
         assert_eq!(unsafe { libc::setuid(user) }, 0);
         // As if it had been started by that user.

@@ -1,7 +1,7 @@
 //! Jobs whose ranks are threads of the test.
 
 use super::{PATIENCE, hosts_of, new_seed};
-use coscatter::{Config, Key, World};
+use coscatter::{Config, Key, World, observe};
 use std::panic::resume_unwind;
 use std::path::Path;
 use tempfile::{TempDir, tempdir, tempdir_in};
@@ -27,7 +27,35 @@ fn configs_in(store: &Path, shape: &[usize], adjust: impl Fn(&mut Config)) -> Ve
         adjust(&mut config);
         config
     };
-    hosts.into_iter().enumerate().map(of_rank).collect()
+    let mut all = Vec::from_iter(hosts.into_iter().enumerate().map(of_rank));
+    let store = all[0].store.clone().filter(|_| all[0].durability != coscatter::Durability::Bare);
+    if all[0].job.is_empty() {
+        let job = job_in(store.as_deref());
+        all.iter_mut().for_each(|it| it.job.clone_from(&job));
+    } else if let Some(empty) = store.filter(|it| it.read_dir().is_ok_and(|mut it| it.next().is_none())) {
+        // As an earlier release named a job.
+        observe::grant_permit(&empty, &all[0].job).unwrap();
+    }
+    all
+}
+
+/// Puts an unused permit of `job` in `store`.
+pub fn permit(store: &Path, job: &str) {
+    observe::grant_permit(store, job).unwrap();
+    let marks = store
+        .read_dir()
+        .unwrap()
+        .flatten()
+        .filter(|it| it.file_name().to_string_lossy().starts_with("begun-"));
+    marks.for_each(|it| std::fs::remove_file(it.path()).unwrap());
+}
+
+/// As a batch script does it: the job that was made in rank 0's store, or else a new one.
+pub fn job_in(store: Option<&Path>) -> String {
+    let made =
+        store.and_then(|it| std::fs::read_to_string(it.join("job-id")).ok().or(observe::job_in_store(it)));
+    let new = || coscatter::new_job(store).or_else(|_| coscatter::new_job(None)).unwrap();
+    made.map_or_else(new, |id| id.trim().into())
 }
 
 /// Runs `body` on a thread for each item.

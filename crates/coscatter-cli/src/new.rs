@@ -1,0 +1,23 @@
+//! `coscatter new`: draws a job's id, and leaves the permit by which that job can begin once.
+
+use crate::run::TemporaryStore;
+use anyhow::{Context, Result};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/new.txt"))]
+pub struct Args {
+    /// The job's store on rank 0's machine [default: the temporary one that `coscatter run` takes for that id]
+    folder: Option<PathBuf>,
+}
+
+pub fn write(args: &Args) -> Result<ExitCode> {
+    let id = coscatter::new_job(args.folder.as_deref())?;
+    if args.folder.is_none() {
+        TemporaryStore::permit(&id)?;
+    }
+    writeln!(std::io::stdout(), "{id}").context("cannot print the id")?;
+    Ok(ExitCode::SUCCESS)
+}
