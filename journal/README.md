@@ -136,6 +136,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [the-manual](the-manual.md) | How did 37,000 words of documents become a short manual, and where did each section go? Older pages name the old ones. |
 | [crates-and-names](crates-and-names.md) | How is the code divided, and what are its parts called? Older pages use the names that it lists as old. |
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
+| [job-id](job-id.md) | Which job does a process belong to, and who may begin one? |
 | [world-id](world-id.md) | How do the cases of a script stay apart when a rank fails? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |

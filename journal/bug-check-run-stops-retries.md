@@ -1,4 +1,6 @@
-# Open in part: a run without a join made the next try another case
+# A run without a join made the next try another case
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a test of [the fix](bug-first-join-of-unnamed-cases.md) that caused it.
 

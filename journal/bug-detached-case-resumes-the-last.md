@@ -1,4 +1,6 @@
-# Open in part: a case in the background resumed the last one's store
+# A case in the background resumed the last one's store
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of the guards of stores, which saw it once with `setsid` under `mpirun -n 1`.
 

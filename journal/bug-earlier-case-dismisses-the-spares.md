@@ -1,5 +1,7 @@
 # An earlier case sent the resuming spares away, and their own then began from nothing
 
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
+
 **Found by** a recheck of [the fix that named a spare's world](bug-last-cases-spare-stops-the-next.md), which widened it, in 3 of 3 runs. With a bare earlier case it was so before.
 
 **How it showed.** Hosts ran two named cases in turn, and spares had replaced them all in the second. All started their commands again, the hosts on empty disks.

@@ -1,4 +1,6 @@
-# Open in part: a rank that misses the very first of its unnamed cases is summed with the others
+# A rank that misses the very first of its unnamed cases is summed with the others
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed, but for cases within one process.
 
 **Found by** the check of how jobs start.
 

@@ -1,4 +1,6 @@
-# Open in part: the inner launches of several tasks resumed each other's store
+# The inner launches of several tasks resumed each other's store
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of [the guards of stores](bug-gaps-in-the-identity.md).
 

@@ -1,5 +1,7 @@
 # A spare of the last case stopped the next
 
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
+
 **Found by** an outside test of [the fix before](bug-launcher-silent-about-commits.md), which caused it, in 6 of 6 runs.
 
 **How it showed.** All ranks of a case crashed after a takeover, and only the spare had a restart left. The next case had the same key and seeds, but its own `COSCATTER_WORLD` and stores.

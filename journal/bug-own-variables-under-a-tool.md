@@ -1,4 +1,6 @@
-# Open in part: ranks with their own variables did not meet if one ran under a tool
+# Ranks with their own variables did not meet if one ran under a tool
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of [the fix](bug-variable-of-the-last-command.md) that caused it.
 

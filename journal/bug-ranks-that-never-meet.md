@@ -1,5 +1,7 @@
 # Ranks of one program had different names, and waited out the join
 
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
+
 **Found by** the checks of ordinary ways to launch and of the clients.
 
 **How it showed.** Under `srun --bcast`, and as children that Python's `multiprocessing` had spawned, ranks warned of another world and then timed out.

@@ -18,7 +18,7 @@ and `hung_members_get_their_seats_back_from_newcomers_that_were_refused`.
 **What failed.** The first repair had a newcomer ask only while a replaced store was catching up. So both holders of a block could still be ousted at once.
 
 **Still open.** A copy of the claim can outlive the refusal, and a member that wakes stops for it. In the simulator it lies in a post that was sent before the refusal, and has waited for the paused member. And if most voters hang while a survivor has an open vote, all stop as *log lost*.
-With two of three hosts paused for 7 s beside reinstalled seeds, each happened in 1 of 7 runs. No store was changed. `known_issue_a_paused_member_can_still_stop_for_a_newcomer_that_was_refused` shows the first.
+With two of three hosts paused for 7 s beside reinstalled seeds, each happened in 1 of 7 runs. No store was changed. The simulator showed the first until [the job's id](job-id.md) made such newcomers wait, and no longer does. Nothing shows that the real case is cured.
 
 A real post needs a handshake, so there the copy must lie elsewhere. Eight more real runs did not show it. A member can also wake between the newcomer's claim and its refusal, when no copy is stale.
 **No fix was built.** A member that has just woken could give a newcomer 3 s to be refused. That would make the test pass, but nothing shows that it cures the real case.

@@ -13,7 +13,7 @@ the two histories met, each seat went by age alone.
 The newcomers so hear of the members, [ask for their seats](seats.md), and catch up one after the other.
 If a new history begins all the same, as behind a cut or without launchers, the older job calls its roll. If all answer, it keeps its seats, and the younger stops as *forked*.
 
-**Tests.** `test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn` with real processes, and `a_whole_job_keeps_its_seats_against_a_younger_history` in the simulator.
+**Tests.** `test_seed_hosts_that_come_back_together_take_their_ranks_back_in_turn` with real processes, and `a_job_keeps_its_seats_against_ranks_that_meet_unheard_even_if_it_lacks_one` in the simulator.
 
 **Cost.** The first start of a stored job under `coscatter run` on several machines takes 1 s longer. A job that has left all its seeds' hosts dials each of those up to twenty times a second.
 

@@ -1,4 +1,6 @@
-# Open in part: a job with a replacement from elsewhere did not resume
+# A job with a replacement from elsewhere did not resume
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of [the fix](bug-replacement-of-the-next-case.md) that caused it.
 

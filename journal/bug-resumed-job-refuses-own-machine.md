@@ -1,4 +1,6 @@
-# Open in part: a resumed job refuses its own machine on a new disk
+# A resumed job refuses its own machine on a new disk
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a test of [the fix](bug-gaps-in-the-identity.md) that caused it. That fix stays, since it ends a wrong answer.
 

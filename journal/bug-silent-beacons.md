@@ -1,5 +1,7 @@
 # Reinstalled seeds still began afresh while two hosts of three were paused
 
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
+
 **Found by** an outside test of [the rule for seats](seats.md).
 
 **How it showed.** The first hosts came back on empty disks just as two of the three spares paused for 7 s. They committed from step 1. If those spares rebooted instead, the new history won.

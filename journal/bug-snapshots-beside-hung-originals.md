@@ -1,4 +1,6 @@
-# Open: a job on snapshots of volumes does not fence its hung originals
+# A job on snapshots of volumes does not fence its hung originals
+
+This is now one of [the limits](job-id.md#what-no-rule-can-see).
 
 **Found by** the simulator's scenes of copied stores.
 

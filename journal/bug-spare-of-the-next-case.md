@@ -1,4 +1,6 @@
-# Open in part: a spare that was started for the next case joined the last
+# A spare that was started for the next case joined the last
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of [the comparison of launchers](bug-gaps-in-the-identity.md).
 

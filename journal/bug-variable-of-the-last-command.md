@@ -1,4 +1,6 @@
-# Open in part: a variable that only a script's last command had did not tell its case apart
+# A variable that only a script's last command had did not tell its case apart
+
+[The job's id](job-id.md) has since replaced what this page describes, and closed what stayed.
 
 **Found by** a check of [the comparison of scripts' variables](bug-script-passes-over-its-first-case.md).
 

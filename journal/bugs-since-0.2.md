@@ -64,7 +64,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [The second case of a loop resumed the first, once `--store` was given](bug-cases-share-a-named-store.md)
 - [Both holders of a deleted block stayed *catching up*](bug-catching-up-for-good.md)
 - [Machines that had changed places waited for heirs, and a launcher hung](bug-changed-places-taken-for-empty.md)
-- [Open in part: a run without a join made the next try another case](bug-check-run-stops-retries.md)
+- [A run without a join made the next try another case](bug-check-run-stops-retries.md)
 - [The simulator called a recovery late while a checkpoint crossed narrow connections](bug-checkpoint-called-late.md)
 - [Checkpoints of uneven parts needed more than four times their size](bug-checkpoint-outgrows-four-times.md)
 - [Python's `checkpoint` dropped any exception of its `rounds`](bug-checkpoint-swallows-failure.md)
@@ -84,7 +84,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job that always had `--resize` could split](bug-declaration-splits-a-resizing-job.md)
 - [A default store gave a crashed case's results to another](bug-default-store-goes-to-another-case.md)
 - [A block that was deleted just before its commit was never stored again](bug-deleted-block-not-stored-again.md)
-- [Open in part: a case in the background resumed the last one's store](bug-detached-case-resumes-the-last.md)
+- [A case in the background resumed the last one's store](bug-detached-case-resumes-the-last.md)
 - [A drain gave up the only good copy of a block](bug-drain-gives-up-only-good-copy.md)
 - [A drain succeeded on another job's word](bug-drain-hears-other-job.md)
 - [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
@@ -109,7 +109,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A limit on file size that fell during `local` could end the program](bug-file-size-limit-ends-program.md)
 - [A finished drain came back with its host, and froze the job](bug-finished-drain-returns.md)
 - [A result in another layout counted from another rank's first index](bug-first-index-of-another-rank.md)
-- [Open in part: a rank that misses the very first of its unnamed cases is summed with the others](bug-first-join-of-unnamed-cases.md)
+- [A rank that misses the very first of its unnamed cases is summed with the others](bug-first-join-of-unnamed-cases.md)
 - [A user's own `TORCHELASTIC_ERROR_FILE` kept a job from resuming](bug-fixed-error-file-stops-resume.md)
 - [A halo refused a flat field on a rank whose boxes were all empty](bug-flat-field-of-empty-boxes.md)
 - [The packaged crates do not build under a foreign `PROTOC`](bug-foreign-protoc.md)
@@ -132,7 +132,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A halo took operations that its items lack, and fields that overlap](bug-halo-operation-against-type.md)
 - [A host that died during a drain stopped the job](bug-host-lost-during-drain.md)
 - [`last_checkpoint` was *unavailable* though the rank had the index](bug-index-from-one-block.md)
-- [Open in part: the inner launches of several tasks resumed each other's store](bug-inner-launches-share-a-store.md)
+- [The inner launches of several tasks resumed each other's store](bug-inner-launches-share-a-store.md)
 - [A reset of rank 0's input passed for its end](bug-input-error-passes-for-end.md)
 - [A restarted rank 0 got no input if that came through a socket](bug-input-through-a-socket.md)
 - [Ctrl-C at the end of `with halo.begin(...)` lost the round on that rank](bug-interrupt-at-end-of-halo-block.md)
@@ -186,7 +186,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A wait wrote `out` while another open round was reading that array](bug-out-overwrites-open-input.md)
 - [Python: `out=` refused padded arrays and lists of boxes](bug-out-refuses-parts.md)
 - [A spare on its own old store held up the next takeover](bug-own-store-spare.md)
-- [Open in part: ranks with their own variables did not meet if one ran under a tool](bug-own-variables-under-a-tool.md)
+- [Ranks with their own variables did not meet if one ran under a tool](bug-own-variables-under-a-tool.md)
 - [A panic with an accumulation open ended the whole job](bug-panic-in-an-accumulation.md)
 - [A panic in the drop of an input hid the round's failure](bug-panic-in-an-inputs-drop.md)
 - [Split communicators, and the ranks' own small worlds, resumed each other](bug-parts-of-a-launch-share-a-store.md)
@@ -211,7 +211,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Reinstalled seed hosts started afresh, and ousted the live job](bug-reimaged-seeds-start-afresh.md)
 - [A job with only checkpoints kept repaired files for good](bug-repaired-files-orphaned.md)
 - [Counting repeated keys in a sparse array took 2.5 kB a key](bug-repeated-sparse-keys.md)
-- [Open in part: a job with a replacement from elsewhere did not resume](bug-replaced-job-never-resumes.md)
+- [A job with a replacement from elsewhere did not resume](bug-replaced-job-never-resumes.md)
 - [A launcher with `--replace` joined whichever case was running](bug-replacement-of-the-next-case.md)
 - [The report blamed the wrong machine after machines had changed places](bug-report-blames-wrong-host.md)
 - [After a resize, the report had none of the earlier rounds](bug-report-loses-rounds-before-resize.md)
@@ -237,7 +237,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job that had used spares and an absorber did not resume on all its machines](bug-resume-after-spares-and-absorbers.md)
 - [A resume on all machines ignored the spares' stores](bug-resume-ignores-spares.md)
 - [Python's `halo.resume(v)` merged the round of `u` into `v`](bug-resume-takes-another-fields-round.md)
-- [Open in part: a resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
+- [A resumed job refuses its own machine on a new disk](bug-resumed-job-refuses-own-machine.md)
 - [After a resume with replacements, another case was summed into the job](bug-resumed-replacement-drops-the-site.md)
 - [Reinstalled seed hosts began from nothing beside a job that was resuming](bug-resuming-job-loses-to-empty-seeds.md)
 - [An absorber rebooted during a return, and nobody started the returning rank](bug-return-blocks-a-take-back.md)
@@ -255,11 +255,11 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Python: an accumulation wrapped a single value in silence, and copied it for every write](bug-single-value-cast.md)
 - [A gather that skips exceeded the memory bound](bug-skipping-gather-beyond-bound.md)
 - [Open: a takeover among 256 machines took 23 s](bug-slow-takeover-among-256.md)
-- [Open: a job on snapshots of volumes does not fence its hung originals](bug-snapshots-beside-hung-originals.md)
+- [A job on snapshots of volumes does not fence its hung originals](bug-snapshots-beside-hung-originals.md)
 - [A spare that died in a drain left a rank with no launcher](bug-spare-dies-in-drain.md)
 - [The spare of a closed job joined the next one](bug-spare-of-last-job.md)
 - [A spare was refused by ranks that were started by hand](bug-spare-of-ranks-started-by-hand.md)
-- [Open in part: a spare that was started for the next case joined the last](bug-spare-of-the-next-case.md)
+- [A spare that was started for the next case joined the last](bug-spare-of-the-next-case.md)
 - [After a takeover, the printed commands did not resume the job](bug-spare-prints-useless-resume.md)
 - [The only spare took one of two small hosts, and the job stalled](bug-spare-takes-half-a-host.md)
 - [After takeovers, the next batch job started from step 0](bug-spares-stores-left-behind.md)
@@ -295,7 +295,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [An upgraded job split after a handover that 0.2.0 had logged](bug-upgrade-ignores-a-handover.md)
 - [A vacated copy hid its original from a resize](bug-vacated-copy-hides-its-original.md)
 - [valgrind reported an uninitialised argument of `epoll_pwait`](bug-valgrind-and-epoll.md)
-- [Open in part: a variable that only a script's last command had did not tell its case apart](bug-variable-of-the-last-command.md)
+- [A variable that only a script's last command had did not tell its case apart](bug-variable-of-the-last-command.md)
 - [A layout that is too large failed as *out of memory*](bug-vast-layout-out-of-memory.md)
 - [A rank vouched for blocks that it had wrongly given up](bug-vouching-for-given-up-blocks.md)
 - [A fenced process that woke could call an expired block *lost*](bug-woken-process-calls-block-lost.md)

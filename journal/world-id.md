@@ -1,5 +1,7 @@
 # A world has one id, used once
 
+[The job's id](job-id.md) has since replaced all of this but the rule that a name is used once.
+
 **Ranks join only if they have the same launch, the same name, and have closed equally many worlds of that name. A process or a
 launched rank that would use an id twice is refused, unless `COSCATTER_RESTARTS` has risen.** So a script whose cases nothing tells apart
 fails in its first run without a fault, and is told to name them, where it used to work until a fault gave it a wrong sum.

@@ -39,13 +39,14 @@ def example(page, words):
 
 
 PETSC = example("docs/porting.md", "VecGetOwnershipRanges")
+NEW_JOB = example("docs/running.md", "coscatter new")
 MACHINE = example("docs/running.md", "--node $NODE")
 SBATCH = example("docs/running.md", "sbatch")
 SPARE = example("docs/recovery.md", "--spare")
 DRAIN = example("docs/recovery.md", "coscatter drain")
 SHARING_OUT = example("docs/recovery.md", "saved.items")
 STATUS = example("docs/observing.md", "coscatter status")
-WITH_OWN_TESTS = [PETSC, MACHINE, SBATCH, SPARE, DRAIN, SHARING_OUT, STATUS]
+WITH_OWN_TESTS = [PETSC, NEW_JOB, MACHINE, SBATCH, SPARE, DRAIN, SHARING_OUT, STATUS]
 
 # These build the project, so they can't run inside its tests. `cargo xtask test` installs in both ways before it
 # gets here. Only the demo is run by no test: it needs 32 launchers and a release build of its own.
@@ -137,12 +138,13 @@ def test_three_machines_run_a_job_and_one_is_drained_to_a_spare(shell):
     script = f"""
         coscatter key job.key
         touch busy
+        {NEW_JOB.strip().replace("of-storm", "of-n0")}
         for NODE in 0 1 2; do
-            COSCATTER_HOST=n$NODE {MACHINE.strip().replace("results", "results-of-n$NODE")} &
+            COSCATTER_HOST=n$NODE {MACHINE.strip().replace("of-storm", "of-n$NODE")} &
             launchers[NODE]=$!
         done
         until [ -e running ]; do sleep 0.01; done
-        COSCATTER_HOST=n3 {SPARE.strip().replace("results", "results-of-n3")} &
+        COSCATTER_HOST=n3 {SPARE.strip().replace("of-storm", "of-n3")} &
         spare=$!
         {DRAIN.strip()} --job ${{launchers[0]}}
         rm busy
@@ -186,7 +188,8 @@ def test_the_program_that_resumes_stays_in_step_when_one_ranks_read_is_unavailab
     )
     assert "Flaky" in program and "shared" in program
     (tmp_path / "tide.py").write_text(program)
-    shell(2 * example("docs/recovery.md", "--max-restarts"))
+    new, command = example("docs/recovery.md", "--max-restarts").splitlines(keepends=True)
+    shell(new + 2 * command)
 
 
 @pytest.mark.parametrize("resizes", [False, True])
@@ -198,7 +201,9 @@ def test_the_program_that_resumes_ends_with_the_same_bits_after_a_kill(resizes, 
     if resizes:
         program, count = re.subn(r".*world\.restore.*\n", textwrap.indent(SHARING_OUT, " " * 8), program)
         assert count == 1
-        commands = "! " + commands.replace("--max-restarts 3", "--grace 0s")
+        commands = commands.replace("coscatter run", "! coscatter run").replace(
+            "--max-restarts 3", "--grace 0s"
+        )
         commands += example("docs/recovery.md", "--resize")
     (tmp_path / "tide.py").write_text(program)
     assert "SIGKILL" in shell(commands + "coscatter export --store results --tag 40 mass.npy")
