@@ -59,6 +59,9 @@ and the first machine's permit is still unspent. So a new job now waits for one 
 `timeout app` and a script that has passed over a case look alike, so wrappers need `COSCATTER_WORLD=main`. A resume needs the id, which the refusal prints.
 So do the restarts of `torchrun` on a store, and a job that shrinks in place. The store's format is unchanged: the name that an old store has recorded is its id.
 
+**The memory bound rose by 2 MiB, though ranks use no more.** The count of runs was made as the library was loaded, which made 2.7 MB of its code resident before `main`.
+`test_memory.py` counts from `main`, so it had missed that much. With it, a budget of 8300 KiB had come within 0.1 MB of its bound.
+
 ## What no rule can see
 
 - Cases within one process, or with one name, of which a rank skips the first. Up to the sum, each rank does just what it does in a right job. The second case is refused in every run.
