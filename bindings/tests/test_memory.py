@@ -38,4 +38,4 @@ def test_a_round_of_local_writes_frees_a_part_of_the_pool_or_does_without_that_r
 
 
 def test_no_array_is_resized_while_a_call_uses_it(tmp_path):
-    assert launch(2, sys.executable, PROGRAMS / "resized.py", tmp_path).count("passed") == 2
+    assert launch(2, sys.executable, PROGRAMS / "freed_arrays.py", tmp_path).count("passed") == 2
