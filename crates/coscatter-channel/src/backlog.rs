@@ -1,9 +1,10 @@
 //! What the throttle keeps for one peer: the bulk that waits, its window, and the fragments that have come.
 
+use super::buffers::Buffers;
 use super::clock::Wait;
 use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use super::outlet::Place;
-use super::window::{Usage, Window};
+use super::window::{FRAGMENT_BYTES, Usage, Window};
 use bytes::Bytes;
 use coscatter_base::Time;
 use std::collections::VecDeque;
@@ -18,6 +19,8 @@ pub(super) struct Timing {
     pub usage: Usage,
     /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
     pub is_first: bool,
+    /// Until then the peer may keep its acknowledgement for an answer.
+    pub patient_until: Time,
 }
 
 impl Timing {
@@ -47,7 +50,8 @@ pub(super) struct Backlog {
     /// That of the last bulk that came from the peer.
     pub wait: Wait,
     /// The fragments that have come of the peer's own next message, and when the first did.
-    pub partial: Vec<u8>,
+    pub partial: Vec<Bytes>,
+    partial_bytes: usize,
     pub partial_since: Time,
 }
 
@@ -57,7 +61,7 @@ impl Backlog {
     }
 
     /// Takes in the next frame of the bulk lane, and gives the message that it completes.
-    pub fn reassemble(&mut self, now: Time, payload: Bytes, has_more: bool) -> Option<Bytes> {
+    pub fn reassemble(&mut self, now: Time, payload: Bytes, has_more: bool, buffers: &Buffers) -> Option<Bytes> {
         if self.partial.is_empty() && !has_more {
             return Some(payload);
         }
@@ -65,10 +69,15 @@ impl Backlog {
             self.partial_since = now;
         }
         // No sender makes a longer one. It is cut short, and its reader refuses it.
-        if self.partial.len() + payload.len() <= MAX_PAYLOAD_BYTES {
-            self.partial.reserve_exact(payload.len());
-            self.partial.extend_from_slice(&payload);
+        let is_plausible = self.partial.len() <= 2 * MAX_PAYLOAD_BYTES / FRAGMENT_BYTES;
+        if is_plausible && self.partial_bytes + payload.len() <= MAX_PAYLOAD_BYTES {
+            self.partial_bytes += payload.len();
+            self.partial.push(payload);
         }
-        (!has_more).then(|| std::mem::take(&mut self.partial).into())
+        (!has_more).then(|| {
+            let mut message = buffers.take(std::mem::take(&mut self.partial_bytes));
+            std::mem::take(&mut self.partial).iter().for_each(|fragment| message.extend_from_slice(fragment));
+            message.freeze()
+        })
     }
 }

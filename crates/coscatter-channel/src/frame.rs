@@ -121,6 +121,8 @@ pub(super) struct Header {
     pub hops: u8,
     /// The sender's window is filling, so the acknowledgement should not wait.
     pub eager: bool,
+    /// An answer is expected, so it should wait for that.
+    pub is_unhurried: bool,
     /// The message goes on in the next frame of its lane.
     pub has_more: bool,
     /// That of the last bulk which it acknowledges.
@@ -144,7 +146,8 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        let flags = self.hops << 4
+        let flags = u8::from(self.is_unhurried) << 7
+ | (self.hops & 7) << 4
             | u8::from(self.is_crowded) << 3
             | u8::from(self.wait.is_vague) << 2
             | u8::from(self.eager) << 1
@@ -178,7 +181,8 @@ impl Header {
                 is_vague: frame.header[7] & 4 != 0,
             },
             is_crowded: frame.header[7] & 8 != 0,
-            hops: frame.header[7] >> 4,
+            hops: frame.header[7] >> 4 & 7,
+is_unhurried: frame.header[7] & 128 != 0,
             has_more: frame.header[7] & 1 != 0,
             eager: frame.header[7] & 2 != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
@@ -204,6 +208,7 @@ fn frames_match_the_wires_digest() {
                 kind,
                 hops: 1,
                 eager: true,
+is_unhurried: true,
                 has_more: true,
                 wait: Wait { least: Duration::from_millis(44), is_vague: true },
                 inflow_per_s: 3_000_000,

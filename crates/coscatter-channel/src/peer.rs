@@ -19,6 +19,8 @@ pub enum Lane {
     Control,
     /// Writes and blocks.
     Bulk,
+    /// The control lane, for a message that is soon answered by another. Its acknowledgement waits for that, so a loss shows later.
+    Unhurried,
 }
 
 impl Lane {
@@ -67,7 +69,7 @@ pub(super) struct Stream {
     pub acked: u32,
     pub unacked: VecDeque<Unacked>,
     pub unacked_bytes: usize,
-    /// When `unacked` last began or moved.
+    /// When `unacked` last began or moved, or later if its frames are unhurried.
     pub moved_at: Time,
     /// How many of the first frames in `unacked` have also been sent by other ways.
     pub hedged: usize,
@@ -80,6 +82,12 @@ impl Stream {
     pub fn covered_by(&self, ack: u32) -> impl Iterator<Item = &Unacked> + Clone {
         let count = ack.wrapping_sub(self.acked) as usize;
         self.unacked.iter().take(if count <= self.unacked.len() { count } else { 0 })
+    }
+
+    /// From when an answer to one of its frames is due, but no sooner than `now`.
+    fn due_at(&self, now: Time) -> Option<Time> {
+        let mut times = self.unacked.iter().map(|frame| frame.timing.patient_until);
+        if times.clone().any(|at| at <= now) { Some(now) } else { times.next() }
     }
 
     fn next_number(&self) -> u32 {
@@ -98,7 +106,7 @@ pub(super) struct Peer {
     pub came_from: Option<Rank>,
     pub heard_at: Time,
     pub ack_at: Option<Time>,
-    /// Since when we have been waiting for a sign that our frames arrive.
+    /// Since when we have been waiting for a sign that our frames arrive. With only unhurried ones, that may be yet to come.
     quiet_since: Option<Time>,
     refused_since: Option<Time>,
     /// It was a process of our own host, and has ended.
@@ -150,14 +158,23 @@ impl Peer {
         self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
     }
 
+    fn expect_answer(&mut self, from: Time) {
+        self.quiet_since = Some(self.quiet_since.map_or(from, |since| since.min(from)));
+    }
+
+    /// Our frames have been shown to arrive, so the wait for the others begins afresh.
+    fn restart_wait(&mut self, now: Time) {
+        let due = self.streams.iter().filter_map(|stream| stream.due_at(now));
+        self.quiet_since = due.chain(self.shaken.then_some(now)).min();
+    }
+
     /// Keeps a frame until it is acknowledged, and gives its number.
     pub fn push(&mut self, now: Time, lane: Lane, frame: Unacked) -> u32 {
-        self.quiet_since.get_or_insert(now);
+        let due_at = frame.timing.patient_until.max(now);
+        self.expect_answer(due_at);
         let stream = &mut self.streams[lane as usize];
         let number = stream.next_number();
-        if stream.unacked.is_empty() {
-            stream.moved_at = now;
-        }
+        stream.moved_at = if stream.unacked.is_empty() { due_at } else { stream.moved_at.min(due_at) };
         stream.unacked_bytes += frame.payload.len();
         stream.unacked.push_back(frame);
         number
@@ -179,7 +196,7 @@ impl Peer {
                     self.seen_at = Some(now);
                 }
                 moved |= count > stream.hedged;
-                (stream.acked, stream.moved_at) = (ack, now);
+                (stream.acked, stream.moved_at) = (ack, stream.due_at(now).unwrap_or(now));
                 stream.hedged = stream.hedged.saturating_sub(count);
             }
         }
@@ -188,7 +205,7 @@ impl Peer {
             if way == self.way && !self.shaken {
                 timeouts.note_wait(now, self.quiet_for(now));
             }
-            self.quiet_since = Some(now);
+            self.restart_wait(now);
         }
         self.quiet_since = self.quiet_since.filter(|_| self.is_waiting());
         freed
@@ -204,7 +221,7 @@ impl Peer {
 
     /// A link on the way broke. If it was `refused`, it was the one to the peer itself.
     pub fn shake(&mut self, now: Time, refused: bool) {
-        self.quiet_since.get_or_insert(now);
+        self.expect_answer(now);
         if !self.shaken || (refused && self.refused_since.is_none()) {
             self.probed_at = self.probed_at.filter(|&at| !refused && now < at + Duration::from_millis(20));
         }
@@ -316,7 +333,7 @@ impl Peer {
         };
         self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
         (self.shaken, self.relay_lost, self.probes, self.searches) = (false, false, 0, 0);
-        self.quiet_since = self.is_waiting().then_some(now);
+        self.restart_wait(now);
         rewind
     }
 
@@ -365,7 +382,7 @@ impl Peer {
     /// We were not running for this long, so the peer is not to blame for it.
     pub fn excuse(&mut self, now: Time, absence: Duration) {
         for since in [&mut self.quiet_since, &mut self.refused_since].into_iter().flatten() {
-            *since = (*since + absence).min(now);
+            *since = (*since + absence).min(now.max(*since));
         }
     }
 

@@ -59,6 +59,10 @@ pub(super) struct Throttle {
     kept_bytes: usize,
     budget_bytes: usize,
     spare_bytes: usize,
+    /// The length of the last message.
+    message_bytes: usize,
+    /// What one packet holds, if the links have said.
+    packet_bytes: Option<usize>,
     /// The peers with held messages that may have room for them.
     turns: VecDeque<Rank>,
     /// Peers whose links are crowded, and when they may be sent more.
@@ -129,6 +133,7 @@ impl Throttle {
         backlog.window.open(now, (inflow_per_s * OPEN_S) as usize);
         backlog.window.bytes =
             backlog.window.bytes.max(((inflow_per_s - SLOW_BYTES_PER_S) * LEAST_S) as usize);
+        if self.outlet.pacer.is_some() { backlog.window.bytes = super::knob("PW", 2e6) as usize; }
         self.enlist(header.from.0, backlog);
     }
 
@@ -157,6 +162,7 @@ impl Throttle {
         }
         let trips = (FRAGMENT_BYTES as f64 / window.bytes as f64 - 1.0).max(0.0);
         let rest_s = trips * (wait_s - window.distance_s).max(allowed_s);
+        let rest_s = if self.outlet.pacer.is_some() { 0.0 } else { rest_s };
         backlog.rests_until =
             now + Duration::from_secs_f64(rest_s.min((inflow_per_s / RESTING_BYTES_PER_S).min(1.0)));
         // To the outlet, all peers are as near as the nearest.
@@ -194,8 +200,29 @@ impl Throttle {
 impl Channels {
     /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
     pub fn room_bytes(&self) -> usize {
-        let room_bytes = self.window_bytes().saturating_sub(self.throttle.kept_bytes);
+        let throttle = &self.throttle;
+        let open = super::knob("OPEN", 3.0) as usize;
+        let lacks_peers = (throttle.message_bytes > 300_000 || throttle.outlet.pacer.is_some()) && throttle.outlet.is_ample() && throttle.turns.len() < open
+            && (super::knob("IDLE", 1.0) == 0.0 || !throttle.turns.iter().any(|it| self.peers[it].backlog.in_flight == 0));
+        let most_bytes = if lacks_peers { throttle.budget_bytes } else if throttle.outlet.pacer.is_some() { 0 } else { self.window_bytes() };
+        let room_bytes = most_bytes.saturating_sub(throttle.kept_bytes);
         if self.strangers.len() < MAX_STRANGERS { room_bytes } else { 0 }
+    }
+
+    /// Whether another message for `rank` would be next in its line. If not, one for another peer serves the link better.
+    pub fn has_room_for(&self, rank: Rank) -> bool {
+        self.peers.get(&rank).is_none_or(|it| it.backlog.held.is_empty() && it.backlog.in_flight <= it.backlog.window.bytes)
+    }
+
+    /// A link to another host puts up to so many bytes in a packet.
+    pub fn set_rate(&mut self, rate: f64) {
+        let mut pacer = super::pacer::Pacer::default();
+        pacer.bytes_per_s = rate;
+        self.throttle.outlet.pacer = (rate > 0.0).then_some(pacer);
+    }
+    /// x
+    pub fn set_packet_bytes(&mut self, bytes: usize) {
+        self.throttle.packet_bytes = Some(bytes).filter(|&bytes| bytes >= PACKET_BYTES);
     }
 
     /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
@@ -230,7 +257,9 @@ impl Channels {
         let greets = self.open(to)?.came_from.is_none() && self.strangers.insert(to);
         let (backlog, throttle) = (&mut self.peers.get_mut(&to)?.backlog, &mut self.throttle);
         backlog.window.guess(throttle.first_peer_bytes);
+        if throttle.outlet.pacer.is_some() { backlog.window.bytes = super::knob("PW", 2e6) as usize; }
         throttle.kept_bytes += HEADER_BYTES + payload.len();
+        throttle.message_bytes = payload.len();
         let is_filling = throttle.kept_bytes > throttle.spare_bytes.min(throttle.budget_bytes) / FILLING;
         let number = backlog.given;
         backlog.given = number.wrapping_add(1);
@@ -265,6 +294,10 @@ impl Channels {
     /// Serves the next peer, if there is one and the outlet has room.
     fn take_turn(&mut self, now: Time) -> bool {
         let throttle = &mut self.throttle;
+        if super::knob("IDLE", 1.0) > 0.0 && throttle.outlet.is_ample() && let Some(at) = throttle.turns.iter().position(|it| self.peers[it].backlog.in_flight == 0) {
+            let first = throttle.turns.remove(at).unwrap();
+            throttle.turns.push_front(first);
+        }
         let Some(to) = throttle.turns.pop_front_if(|_| now >= throttle.outlet.room_at()) else {
             return false;
         };
@@ -298,13 +331,24 @@ impl Channels {
         } else {
             SHORT_BYTES
         });
-        let has_more = payload.len() > whole_bytes;
+        let mut length = payload.len();
+        if length > whole_bytes {
+            let most_bytes = frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
+            length = length.div_ceil(length.div_ceil(most_bytes));
+            if let Some(packet_bytes) = throttle.packet_bytes.filter(|_| throttle.outlet.is_ample() && window.min(frame_bytes) >= 8 << 10) {
+                // TCP acknowledges every second packet at once. After an odd one it waits, and ours takes its place.
+                let packets = ((length + HEADER_BYTES) / packet_bytes) | super::knob("ODD", 1.0) as usize;
+                length = (packets.max(1) * packet_bytes - HEADER_BYTES).min(payload.len());
+            }
+        }
+        let is_paced = throttle.outlet.pacer.is_some();
+        if is_paced {
+            length = (super::knob("FRAME", 4.0) as usize * throttle.packet_bytes.unwrap() - HEADER_BYTES).min(payload.len());
+        }
+        let has_more = length < payload.len();
         backlog.is_cut = has_more;
         if has_more {
-            let fragments = payload
-                .len()
-                .div_ceil(frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES))));
-            backlog.held.push_front((payload.split_off(payload.len().div_ceil(fragments)), eager));
+            backlog.held.push_front((payload.split_off(length), eager));
             throttle.kept_bytes += HEADER_BYTES;
         }
         let (paced, sum) = (HEADER_BYTES + payload.len(), checksum(&payload));
@@ -313,10 +357,10 @@ impl Channels {
         throttle.enlist(to, backlog);
         let is_filling = throttle.outlet.used_bytes() > throttle.outlet.window_bytes() / FILLING
             || backlog.in_flight > window / FILLING;
-        let timing = Timing { at: now, place, usage: backlog.window.usage(backlog.in_flight), is_first };
+        let timing = Timing { place, usage: backlog.window.usage(backlog.in_flight), is_first, patient_until: if is_paced && has_more { now + self.timeouts.patience } else { Time::ZERO }, ..Timing::at(now) };
         let frame = Unacked { payload: payload.clone(), sum, paced, has_more, timing };
         let (number, way) = (peer.push(now, Lane::Bulk, frame), peer.way);
-        self.emit(to, way, (Kind::Bulk, number, eager || is_filling), payload, sum);
+        self.emit(to, way, (Kind::Bulk, number, if is_paced { !has_more } else { eager || is_filling }), payload, sum);
         self.look_by(now + self.timeouts.probe);
         self.avoid_suspects(now, to);
     }

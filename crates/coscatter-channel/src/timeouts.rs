@@ -17,6 +17,8 @@ const BACKOFF_TRIPS: u32 = 32;
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
     pub ack: Duration,
+    /// How much longer the acknowledgement of an unhurried message may wait.
+    pub patience: Duration,
     pub probe: Duration,
     /// Before the first probe of a stream that has only stalled.
     pub stall: Duration,
@@ -33,6 +35,7 @@ impl Timeouts {
         let probe = Duration::from_millis(300).min(timeout / 8);
         Timeouts {
             ack: Duration::from_millis(50).min(timeout / 40),
+            patience: Duration::from_millis(500).min(timeout / 20),
             probe,
             stall: probe,
             detour: Duration::from_millis(1500).min(timeout / 4),

@@ -41,6 +41,8 @@ struct Open {
     reader: Box<Reader>,
     /// The pool that the handshake brought, until the core has been given it.
     pool: Option<Arc<Region>>,
+    /// Likewise, the size of its packets.
+    packet_bytes: Option<usize>,
     since: Instant,
     /// When the verdict came, if this side dialled.
     welcomed: Option<Instant>,
@@ -373,7 +375,8 @@ impl Link {
         let (descriptor, interest) = transport.signal();
         context.watch(descriptor, self.source, interest)?;
         let (reader, since) = (Box::new(Reader::new()), context.now);
-        self.state = State::Open(Open { transport, reader, pool, since, welcomed, broken: false });
+        let packet_bytes = transport.packet_bytes();
+        self.state = State::Open(Open { transport, reader, pool, packet_bytes, since, welcomed, broken: false });
         (self.crossed, self.is_wanted) = (None, false);
         Ok(())
     }
@@ -425,15 +428,19 @@ impl Link {
         }
         let State::Open(open) = &mut self.state else { return 0 };
         deliver.extend(open.pool.take().map(|pool| Event::Pool(peer, pool)));
+        deliver.extend(open.packet_bytes.take().map(Event::PacketBytes));
         let mut moved = 0;
         let error = loop {
-            if moved >= SHARE_BYTES || !(open.broken || open.transport.readable()) {
+            if !(open.broken || open.transport.readable()) {
+                open.transport.await_bytes(open.reader.missing_bytes());
+                return moved;
+            } else if moved >= SHARE_BYTES {
                 return moved;
             }
             let mut emit = |frame| deliver.push(Event::Frame(peer, frame));
             match open.reader.read(&mut *open.transport, scratch, node.buffers(), &mut emit) {
                 Ok(0) if open.broken => break ErrorKind::BrokenPipe.into(),
-                Ok(0) => return moved,
+                Ok(0) if open.transport.readable() => return moved,
                 Ok(count) => moved += count,
                 Err(error) => break error,
             }

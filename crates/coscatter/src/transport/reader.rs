@@ -27,6 +27,11 @@ impl Reader {
         Reader { header: [0; HEADER_BYTES], header_bytes: 0, payload: Payload::default(), length: 0 }
     }
 
+    /// What has yet to come of the payload that it is in the middle of.
+    pub fn missing_bytes(&self) -> usize {
+        if self.header_bytes == HEADER_BYTES { self.length - self.payload.len() } else { 0 }
+    }
+
     /// Makes one read, and passes on the frames that it completes. Gives the number of bytes read.
     pub fn read(
         &mut self,
@@ -36,7 +41,7 @@ impl Reader {
         emit: &mut impl FnMut(Frame),
     ) -> io::Result<usize> {
         let dear = transport.reads_are_dear();
-        let missing = if self.header_bytes == HEADER_BYTES { self.length - self.payload.len() } else { 0 };
+        let missing = self.missing_bytes();
         if missing > 0 && (!dear || (self.length >= LARGE_BYTES && missing > GLANCE_BYTES)) {
             let count = transport.read(&mut self.payload, missing)?;
             self.emit_if_whole(emit);

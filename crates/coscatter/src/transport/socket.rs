@@ -20,6 +20,8 @@ const BACKLOG: i32 = 1 << 16;
 pub(super) const USUAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a socket may hold unsent. The rest waits in its link's queue, where control overtakes it.
 const UNSENT_BYTES: libc::c_int = 256 << 10;
+/// What a new connection can take in. The kernel's usual 64 KiB are a single long packet, and TCP would then send halves.
+const FIRST_WINDOW_BYTES: usize = 1 << 20;
 /// TCP's default segment. Even the least receive buffer offers a new connection more.
 const LEAST_WINDOW_BYTES: u32 = 536;
 /// Since Linux 6.15. `libc` lacks the name.
@@ -68,7 +70,26 @@ impl Socket {
         sockopt::set_tcp_nodelay(&socket, true)?;
         socket.wish(libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         socket.avoid_bbr();
+        if coscatter_channel::knob("RCVBUF", 1.0) > 0.0 { socket.widen_first_window(); }
         Ok(socket)
+    }
+
+    /// `SO_RCVBUF` would end the buffer's growth, and usually allows only 208 KiB. But the kernel makes room for what is awaited.
+    fn widen_first_window(&self) {
+        self.await_bytes(FIRST_WINDOW_BYTES);
+        self.await_bytes(1);
+        // It has also taken that as the widest window there will ever be.
+        self.wish(libc::TCP_WINDOW_CLAMP, 0);
+    }
+
+    /// The poll reports the socket only once it holds so many bytes, has little room left, or has ended.
+    pub fn await_bytes(&self, bytes: usize) {
+        self.set_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes.try_into().unwrap_or(libc::c_int::MAX));
+    }
+
+    /// The most that one of TCP's packets holds, if the kernel says.
+    pub fn packet_bytes(&self) -> Option<usize> {
+        Some(crate::os::tcp::info(self.as_fd()).tcpi_advmss as usize).filter(|&bytes| bytes > 0)
     }
 
     /// Some sandboxes lack these options, and they only save time. A local socket has no use for them.

@@ -40,6 +40,14 @@ pub(super) trait Transport: Send {
         false
     }
 
+    /// A read is of no use until so many bytes have come, so the poll need not report fewer.
+    fn await_bytes(&mut self, _bytes: usize) {}
+
+    /// The most bytes in one packet, if there are packets.
+    fn packet_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Starts to fetch what the next write or read will touch, so that the cache misses of many links overlap.
     fn prefetch(&self, _for_write: bool) {}
 

@@ -3,10 +3,16 @@
 use super::Transport;
 use crate::transport::socket::{Socket, if_ready};
 use coscatter_channel::Payload;
+use coscatter_channel::knob;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
+
+/// So much of a frame comes in one or two bunches of packets anyway.
+const LEAST_AWAITED_BYTES: usize = 32 << 10;
+/// TCP gives up waiting for our answer after 40 ms at the earliest.
+const BETWEEN_REMINDERS: Duration = Duration::from_millis(20);
 
 pub(in crate::transport) struct Stream {
     socket: Socket,
@@ -20,6 +26,9 @@ pub(in crate::transport) struct Stream {
     waiting_since: Option<Instant>,
     /// How many more audits follow the last read. TCP may forget between the read and the second.
     reminders: u8,
+    reminded_at: Instant,
+    /// How many bytes make the socket readable.
+    awaited_bytes: usize,
 }
 
 impl Stream {
@@ -34,6 +43,17 @@ impl Stream {
             arrived: 0,
             waiting_since: None,
             reminders: 0,
+            reminded_at: Instant::now(),
+            awaited_bytes: 1,
+        }
+    }
+
+    /// With hundreds of hosts a link rests between messages, and TCP would then acknowledge each packet by itself.
+    fn remind(&mut self) {
+        let now = Instant::now();
+        if now >= self.reminded_at + BETWEEN_REMINDERS {
+            self.reminded_at = now;
+            self.socket.expect_to_answer();
         }
     }
 }
@@ -64,6 +84,7 @@ impl Transport for Stream {
         // A short read has emptied the socket. Asking again would double the calls for a small frame.
         self.readable = count == limit || (self.ending && count > 0);
         self.reminders = 2;
+        if knob("REMIND", 1.0) > 0.0 { self.remind(); }
         Ok(count)
     }
 
@@ -71,6 +92,7 @@ impl Transport for Stream {
         let count = if_ready(self.socket.send(parts, &[]))?;
         self.writable = count.is_some();
         self.written += count.unwrap_or(0) as u64;
+        if knob("REMIND", 1.0) > 0.0 { self.remind(); }
         Ok(count.unwrap_or(0))
     }
 
@@ -82,7 +104,17 @@ impl Transport for Stream {
         !self.readable
     }
 
-    /// With hundreds of hosts a link rests between messages, and TCP would then acknowledge each by itself.
+    fn await_bytes(&mut self, bytes: usize) {
+        let bytes = if bytes < LEAST_AWAITED_BYTES || knob("LOWAT", 1.0) == 0.0 { 1 } else { bytes };
+        if std::mem::replace(&mut self.awaited_bytes, bytes) != bytes {
+            self.socket.await_bytes(bytes);
+        }
+    }
+
+    fn packet_bytes(&self) -> Option<usize> {
+        self.socket.packet_bytes()
+    }
+
     fn tend(&mut self) {
         if let Some(fewer) = self.reminders.checked_sub(1) {
             self.reminders = fewer;

@@ -8,6 +8,7 @@ mod networks;
 mod other_users;
 mod pools;
 mod posts;
+mod rotation;
 mod strangers;
 
 use super::{Directory, Net, NetConfig};
@@ -166,7 +167,7 @@ impl Peer {
                 Event::Pool(_, pool) => self.pools.push((pool, self.frames.len())),
                 Event::Died(peer, _) => self.deaths.push(peer.0),
                 Event::Post(message) => self.posts.push(message),
-                Event::PostRefused(_) => {}
+                Event::PostRefused(_) | Event::PacketBytes(_) => {}
                 _ => unreachable!("the network delivers nothing else"),
             }
         }
