@@ -19,6 +19,8 @@ pub(super) struct Timing {
     pub usage: Usage,
     /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
     pub is_first: bool,
+    /// Its link has reported that the peer's host has it.
+    pub has_landed: bool,
     /// Until then the peer may keep its acknowledgement for an answer.
     pub patient_until: Time,
 }

@@ -52,6 +52,7 @@ pub(super) struct Place {
 #[derive(Default)]
 pub(super) struct Outlet {
     pub window: Window,
+    pub covered: f64,
     pub pacer: Option<super::pacer::Pacer>,
     ranks_on_host: f64,
     /// Running totals of bytes.
@@ -139,6 +140,10 @@ impl Outlet {
         Place { end: self.sent, usage: self.window.usage(self.used_bytes()) }
     }
 
+    pub fn land(&mut self, place: Place) {
+        self.arrived = self.arrived.max(place.end);
+    }
+
     /// A frame has reached `peer`, while so much comes in to this rank.
     pub fn judge(
         &mut self,
@@ -170,7 +175,7 @@ impl Outlet {
             let is_used = f64::from(place.usage.used_bytes) > 0.7 * w;
             if error < 0.0 || is_used {
                 let add = knob("ADD", 0.0) * 1e6 / self.ranks_on_host / w;
-                self.window.bytes = (w + knob("GAIN", 0.5) * trip.bytes.min(w) * (error + add)) as usize;
+                self.window.bytes = (w + knob("GAIN", 0.5) * self.covered.min(w) * (error + add)) as usize;
             }
             return;
         }

@@ -113,15 +113,17 @@ impl Throttle {
     pub fn acknowledged(&mut self, now: Time, peer: &mut Peer, header: &Header, host: Option<Host>) {
         let (backlog, inflow_per_s) = (&mut peer.backlog, header.inflow_per_s as f64);
         let frames = peer.streams[Lane::Bulk as usize].covered_by(header.acks[Lane::Bulk as usize]);
-        let mut last = None;
+        let (mut last, mut covered) = (None, 0);
         for frame in frames.filter(|frame| frame.paced > 0) {
             self.kept_bytes -= frame.paced;
-            backlog.in_flight -= frame.paced;
+            backlog.in_flight -= if frame.timing.has_landed { 0 } else { frame.paced };
+ covered += frame.paced;
             backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             last = Some((frame.timing, frame.paced));
         }
         if let Some((timing, bytes)) = last {
             let trip = self.judge(now, backlog, header, timing, bytes);
+            self.outlet.covered = covered as f64;
             self.outlet.judge(
                 now,
                 (host, header.is_crowded),
@@ -203,10 +205,22 @@ impl Channels {
         let throttle = &self.throttle;
         let open = super::knob("OPEN", 3.0) as usize;
         let lacks_peers = (throttle.message_bytes > 300_000 || throttle.outlet.pacer.is_some()) && throttle.outlet.is_ample() && throttle.turns.len() < open
-            && (super::knob("IDLE", 1.0) == 0.0 || !throttle.turns.iter().any(|it| self.peers[it].backlog.in_flight == 0));
+            && (super::knob("IDLE", 1.0) == 0.0 || !throttle.turns.iter().any(|it| self.peers[it].backlog.in_flight <= super::knob("SHARE", 0.0) as usize));
         let most_bytes = if lacks_peers { throttle.budget_bytes } else if throttle.outlet.pacer.is_some() { 0 } else { self.window_bytes() };
         let room_bytes = most_bytes.saturating_sub(throttle.kept_bytes);
         if self.strangers.len() < MAX_STRANGERS { room_bytes } else { 0 }
+    }
+
+    /// x
+    pub fn landed(&mut self, to: Rank, number: u32) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        let stream = &mut peer.streams[Lane::Bulk as usize];
+        let Some(frame) = stream.unacked.get_mut(number.wrapping_sub(stream.acked) as usize) else { return };
+        if !std::mem::replace(&mut frame.timing.has_landed, true) {
+            peer.backlog.in_flight -= frame.paced;
+            self.throttle.outlet.land(frame.timing.place);
+            self.throttle.enlist(to, &mut peer.backlog);
+        }
     }
 
     /// Whether another message for `rank` would be next in its line. If not, one for another peer serves the link better.
@@ -294,7 +308,7 @@ impl Channels {
     /// Serves the next peer, if there is one and the outlet has room.
     fn take_turn(&mut self, now: Time) -> bool {
         let throttle = &mut self.throttle;
-        if super::knob("IDLE", 1.0) > 0.0 && throttle.outlet.is_ample() && let Some(at) = throttle.turns.iter().position(|it| self.peers[it].backlog.in_flight == 0) {
+        if super::knob("IDLE", 1.0) > 0.0 && throttle.outlet.is_ample() && let Some(at) = throttle.turns.iter().position(|it| self.peers[it].backlog.in_flight <= super::knob("SHARE", 0.0) as usize) {
             let first = throttle.turns.remove(at).unwrap();
             throttle.turns.push_front(first);
         }
@@ -331,6 +345,7 @@ impl Channels {
         } else {
             SHORT_BYTES
         });
+        let was_cut = backlog.is_cut;
         let mut length = payload.len();
         if length > whole_bytes {
             let most_bytes = frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
@@ -341,7 +356,7 @@ impl Channels {
                 length = (packets.max(1) * packet_bytes - HEADER_BYTES).min(payload.len());
             }
         }
-        let is_paced = throttle.outlet.pacer.is_some();
+        let is_paced = throttle.outlet.pacer.is_some() || (super::knob("LAND", 0.0) > 0.0 && throttle.outlet.is_ample() && (was_cut || payload.len() > 300_000) && window >= 60_000);
         if is_paced {
             length = (super::knob("FRAME", 4.0) as usize * throttle.packet_bytes.unwrap() - HEADER_BYTES).min(payload.len());
         }

@@ -52,6 +52,7 @@ struct Gateway {
 struct Rotation {
     shape: Shape,
     now: Time,
+    landing: Vec<(Time, u8, Rank, Rank, u32)>,
     channels: Vec<Channels>,
     gateways: Vec<Gateway>,
     /// By host: when its link is free, out and in, and the frames that wait to leave.
@@ -68,7 +69,7 @@ impl Rotation {
         channels.iter_mut().zip(0..).for_each(|(it, at)| it.set_rate(rate * (1.0 + knob("SPREAD", 0.0) * ((mix(at) % 200) as f64 / 100.0 - 1.0))));
         let gateways = hosts.iter().map(|_| Gateway::default()).collect();
         let (free_at, leaving) = (vec![[Time::ZERO; 2]; shape.hosts], vec![VecDeque::new(); shape.hosts]);
-        Rotation { shape, now: Time::ZERO, channels, gateways, free_at, leaving }
+        Rotation { landing: Vec::new(), shape, now: Time::ZERO, channels, gateways, free_at, leaving }
     }
 
     fn step(&mut self) -> Cost {
@@ -145,11 +146,23 @@ impl Rotation {
 
     /// Puts the frames that begin to leave their hosts in the queues of their receivers.
     fn switch(&mut self, cost: &mut Cost) {
+        self.landing.retain_mut(|(at, stage, from, to, number)| {
+            if *at > self.now { return true; }
+            *stage += 1;
+            match *stage {
+                1 => *at = self.free_at[to.index() / self.shape.ranks][0],
+                2 => *at = self.now.max(self.free_at[from.index() / self.shape.ranks][1]) + Duration::from_millis(mix(at.as_micros() as u64) % (4 * self.shape.ranks as u64).min(16)),
+                _ => self.channels[from.index()].landed(*to, *number),
+            }
+            *stage < 3
+        });
         for leaving in &mut self.leaving {
             while let Some((at, [from, to], frame)) = leaving.pop_front_if(|(at, ..)| *at <= self.now) {
                 let free_at = &mut self.free_at[to.index() / self.shape.ranks][1];
                 cost.note(1, free_at.saturating_sub(at), frame.bytes());
                 *free_at = at.max(*free_at) + Duration::from_secs_f64(frame.bytes() as f64 / self.shape.link_bytes_per_s);
+                let header = Header::of(&frame).unwrap();
+                if header.kind == Kind::Bulk && knob("LAND", 0.0) > 0.0 { self.landing.push((*free_at, 0, from, to, header.number)); }
                 self.gateways[to.index()].inbox.push_back((*free_at, from, frame));
             }
         }
