@@ -10,6 +10,16 @@ use coscatter_base::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// What a frame's link has to say of it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Receipt {
+    #[default]
+    Unwanted,
+    Awaited,
+    /// The peer's host has the frame, so it is no longer in flight.
+    Given,
+}
+
 /// How a frame was sent.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Timing {
@@ -19,8 +29,7 @@ pub(super) struct Timing {
     pub usage: Usage,
     /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
     pub is_first: bool,
-    /// Its link has reported that the peer's host has it.
-    pub has_landed: bool,
+    pub receipt: Receipt,
     /// Until then the peer may keep its acknowledgement for an answer.
     pub patient_until: Time,
 }

@@ -47,6 +47,8 @@ pub struct Urgency {
     pub urgent: bool,
     /// No channel accounts for its memory, so the link drops it if too many such are waiting.
     pub expendable: bool,
+    /// The link should report this number once the other host has the whole frame.
+    pub receipt: Option<u32>,
 }
 
 impl Frame {

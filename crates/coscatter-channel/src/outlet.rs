@@ -52,8 +52,6 @@ pub(super) struct Place {
 #[derive(Default)]
 pub(super) struct Outlet {
     pub window: Window,
-    pub covered: f64,
-    pub pacer: Option<super::pacer::Pacer>,
     ranks_on_host: f64,
     /// Running totals of bytes.
     sent: u64,
@@ -102,8 +100,7 @@ impl Outlet {
         (self.sent - self.arrived) as usize
     }
 
-    pub fn is_ample(&self) -> bool {
-        self.pacer.is_some() ||
+    fn is_ample(&self) -> bool {
         self.window.bytes as f64 * self.ranks_on_host >= AMPLE_BYTES_PER_S * self.took_s
     }
 
@@ -116,19 +113,17 @@ impl Outlet {
 
     /// The longest frame.
     pub fn frame_bytes(&self) -> usize {
-        let part = (FRAME_S * self.ranks_on_host / self.took_s).min(super::knob("PART", 0.5));
+        let part = (FRAME_S * self.ranks_on_host / self.took_s).min(0.5);
         ((self.window.bytes as f64 * part) as usize).max(PACKET_BYTES)
     }
 
     /// When there will be room, if no acknowledgement makes it sooner.
     pub fn room_at(&self) -> Time {
-        if let Some(pacer) = &self.pacer { return pacer.free_at; }
         if self.used_bytes() < self.window_bytes() { self.paced_until } else { self.impatient_at }
     }
 
     pub fn send(&mut self, now: Time, bytes: usize) -> Place {
         self.sent += bytes as u64;
-        if let Some(pacer) = &mut self.pacer { pacer.send(now, bytes); }
         let windows = (self.used_bytes() as f64 / self.window_bytes() as f64).min(4.0);
         self.impatient_at =
             now + Duration::from_secs_f64((self.took_s + PATIENCE_S[0]).min(PATIENCE_S[1]) * windows);
@@ -140,8 +135,13 @@ impl Outlet {
         Place { end: self.sent, usage: self.window.usage(self.used_bytes()) }
     }
 
+    /// A frame has reached its peer's host.
     pub fn land(&mut self, place: Place) {
         self.arrived = self.arrived.max(place.end);
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.took_s)
     }
 
     /// A frame has reached `peer`, while so much comes in to this rank.
@@ -153,9 +153,8 @@ impl Outlet {
         trip: Trip,
         inflow_per_s: f64,
     ) {
-        self.arrived = self.arrived.max(place.end);
+        self.land(place);
         self.vote(trip, f64::from(place.usage.used_bytes));
-        if let Some(pacer) = &mut self.pacer { return pacer.judge(now, trip.sent_at, trip.wait_s, self.ranks_on_host); }
         // One absent peer must not excuse a queue that the others show.
         if !trip.is_vague {
             self.exact_at = now;
@@ -167,18 +166,6 @@ impl Outlet {
         let own_s = trip.took_s * trip.bytes / self.window_bytes() as f64 / self.ranks_on_host;
         let ample_s = MOST_EXTRA_S * inflow_per_s * self.ranks_on_host / AMPLE_BYTES_PER_S;
         let allowed_s = QUEUE_S + (own_s + ample_s.min(MOST_AMPLE_S)).min(MOST_EXTRA_S) + super::knob("MORE", 0.0);
-        if self.is_ample() && self.window.has_narrowed() && super::knob("GAIN", 0.5) > 0.0 {
-            use super::knob;
-            let (w, queued_s) = (self.window.bytes as f64, (trip.wait_s - self.window.distance_s).max(0.0));
-            let target = knob("TARGET", 0.06);
-            let error = ((target - queued_s) / (self.back_s + target)).max(-knob("CLIP", 0.5));
-            let is_used = f64::from(place.usage.used_bytes) > 0.7 * w;
-            if error < 0.0 || is_used {
-                let add = knob("ADD", 0.0) * 1e6 / self.ranks_on_host / w;
-                self.window.bytes = (w + knob("GAIN", 0.5) * self.covered.min(w) * (error + add)) as usize;
-            }
-            return;
-        }
         self.window.judge(now, trip, place.usage, [allowed_s, inflow_per_s], true);
         let (first, has_second, frames) = self.witnesses.get_or_insert((peer, false, 0));
         (*has_second, *frames) = (*has_second || *first != peer, frames.saturating_add(1));

@@ -9,13 +9,15 @@
 //! Invariant: the fragments of a message follow each other in their lane.
 
 use super::Channels;
-use super::backlog::{Backlog, Timing};
+use super::backlog::{Backlog, Receipt, Timing};
 use super::clock::Wait;
 use super::frame::{HEADER_BYTES, Header, Kind};
 use super::inlet::{self, Inlet};
 use super::lull::Lull;
 use super::outlet::Outlet;
 use super::peer::{Lane, Peer, Unacked};
+use super::receipts::Receipts;
+use super::frame::Way;
 use super::window::{FRAGMENT_BYTES, OPEN_S, PACKET_BYTES, Trip};
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
@@ -48,6 +50,10 @@ const RANK_SPARE_BYTES: usize = 32 << 10;
 pub(super) const MAX_STRANGERS: usize = 16;
 /// A frame is to be acknowledged at once if this part of a window is in use.
 const FILLING: usize = 4;
+/// A longer message leaves in fragments with receipts even if the windows would hold it, so that it shares the link with others.
+const LONG_BYTES: usize = 300 << 10;
+/// The most peers for which such messages are taken in because all others have a fragment in flight.
+const MOST_OPEN: usize = 6;
 /// With such queues, the news of a death sets off early.
 const QUEUED: Duration = Duration::from_millis(10);
 
@@ -59,10 +65,6 @@ pub(super) struct Throttle {
     kept_bytes: usize,
     budget_bytes: usize,
     spare_bytes: usize,
-    /// The length of the last message.
-    message_bytes: usize,
-    /// What one packet holds, if the links have said.
-    packet_bytes: Option<usize>,
     /// The peers with held messages that may have room for them.
     turns: VecDeque<Rank>,
     /// Peers whose links are crowded, and when they may be sent more.
@@ -71,6 +73,9 @@ pub(super) struct Throttle {
     last_wait: Duration,
     pub inlet: Inlet,
     pub lull: Lull,
+    pub receipts: Receipts,
+    /// Whether the last message was a long one.
+    is_long: bool,
 }
 
 impl Throttle {
@@ -99,7 +104,7 @@ impl Throttle {
     /// When more can be released, if no frame comes before.
     pub fn wake_at(&self) -> Option<Time> {
         let room_at = (!self.turns.is_empty()).then(|| self.outlet.room_at());
-        room_at.into_iter().chain(self.resting.first().map(|&(at, _)| at)).min()
+        [room_at, self.resting.first().map(|&(at, _)| at), self.receipts.look_at].into_iter().flatten().min()
     }
 
     fn enlist(&mut self, rank: Rank, backlog: &mut Backlog) {
@@ -109,21 +114,33 @@ impl Throttle {
         }
     }
 
+    /// Takes in the receipt for a frame.
+    pub fn land(&mut self, to: Rank, backlog: &mut Backlog, frame: &mut Unacked) {
+        if frame.timing.receipt == Receipt::Awaited {
+            frame.timing.receipt = Receipt::Given;
+            self.receipts.awaited -= 1;
+            backlog.in_flight -= frame.paced;
+            self.outlet.land(frame.timing.place);
+            self.enlist(to, backlog);
+        }
+    }
+
     /// Takes in the header of a frame, before `peer` drops what it acknowledges.
     pub fn acknowledged(&mut self, now: Time, peer: &mut Peer, header: &Header, host: Option<Host>) {
         let (backlog, inflow_per_s) = (&mut peer.backlog, header.inflow_per_s as f64);
         let frames = peer.streams[Lane::Bulk as usize].covered_by(header.acks[Lane::Bulk as usize]);
-        let (mut last, mut covered) = (None, 0);
+        let mut last = None;
         for frame in frames.filter(|frame| frame.paced > 0) {
             self.kept_bytes -= frame.paced;
-            backlog.in_flight -= if frame.timing.has_landed { 0 } else { frame.paced };
- covered += frame.paced;
+            self.receipts.awaited -= usize::from(frame.timing.receipt == Receipt::Awaited);
+            backlog.in_flight -= if frame.timing.receipt == Receipt::Given { 0 } else { frame.paced };
+            self.outlet.land(frame.timing.place);
             backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             last = Some((frame.timing, frame.paced));
         }
-        if let Some((timing, bytes)) = last {
+        // An acknowledgement that was allowed to wait measures no round trip.
+        if let Some((timing, bytes)) = last.filter(|(timing, _)| timing.patient_until <= timing.at) {
             let trip = self.judge(now, backlog, header, timing, bytes);
-            self.outlet.covered = covered as f64;
             self.outlet.judge(
                 now,
                 (host, header.is_crowded),
@@ -135,7 +152,6 @@ impl Throttle {
         backlog.window.open(now, (inflow_per_s * OPEN_S) as usize);
         backlog.window.bytes =
             backlog.window.bytes.max(((inflow_per_s - SLOW_BYTES_PER_S) * LEAST_S) as usize);
-        if self.outlet.pacer.is_some() { backlog.window.bytes = super::knob("PW", 2e6) as usize; }
         self.enlist(header.from.0, backlog);
     }
 
@@ -164,7 +180,6 @@ impl Throttle {
         }
         let trips = (FRAGMENT_BYTES as f64 / window.bytes as f64 - 1.0).max(0.0);
         let rest_s = trips * (wait_s - window.distance_s).max(allowed_s);
-        let rest_s = if self.outlet.pacer.is_some() { 0.0 } else { rest_s };
         backlog.rests_until =
             now + Duration::from_secs_f64(rest_s.min((inflow_per_s / RESTING_BYTES_PER_S).min(1.0)));
         // To the outlet, all peers are as near as the nearest.
@@ -193,50 +208,51 @@ impl Throttle {
         self.enlist(from, backlog);
     }
 
+    /// How much of the `bytes` that are left of a message goes in the next frame. Only a link to the peer itself gives receipts.
+    fn cut(&self, backlog: &Backlog, bytes: usize, is_direct: bool) -> (usize, Receipt) {
+        let (window, frame_bytes) = (backlog.window.bytes, self.outlet.frame_bytes());
+        let has_queued = self.outlet.window.has_narrowed() || backlog.window.has_narrowed();
+        let least_bytes = if has_queued || backlog.is_cut { FRAGMENT_BYTES } else { SHORT_BYTES };
+        let fits = bytes <= frame_bytes.min(window).max(least_bytes);
+        match self.receipts.fragment_bytes(self.outlet.window_bytes(), window) {
+            Some(most_bytes) if is_direct && (backlog.is_cut || !fits || bytes > LONG_BYTES) => {
+                (if bytes <= most_bytes + most_bytes / 2 { bytes } else { most_bytes }, Receipt::Awaited)
+            }
+            _ if fits => (bytes, Receipt::Unwanted),
+            _ => {
+                let most_bytes = frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
+                (bytes.div_ceil(bytes.div_ceil(most_bytes)), Receipt::Unwanted)
+            }
+        }
+    }
+
     pub fn forget(&mut self, rank: Rank, peer: &Peer) {
         self.turns.retain(|&other| other != rank);
         self.kept_bytes -= peer.paced_bytes();
+        let frames = peer.streams[Lane::Bulk as usize].unacked.iter();
+        self.receipts.awaited -= frames.filter(|frame| frame.timing.receipt == Receipt::Awaited).count();
     }
 }
 
 impl Channels {
     /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
     pub fn room_bytes(&self) -> usize {
-        let throttle = &self.throttle;
-        let open = super::knob("OPEN", 3.0) as usize;
-        let lacks_peers = (throttle.message_bytes > 300_000 || throttle.outlet.pacer.is_some()) && throttle.outlet.is_ample() && throttle.turns.len() < open
-            && (super::knob("IDLE", 1.0) == 0.0 || !throttle.turns.iter().any(|it| self.peers[it].backlog.in_flight <= super::knob("SHARE", 0.0) as usize));
-        let most_bytes = if lacks_peers { throttle.budget_bytes } else if throttle.outlet.pacer.is_some() { 0 } else { self.window_bytes() };
-        let room_bytes = most_bytes.saturating_sub(throttle.kept_bytes);
+        let Throttle { turns, is_long, budget_bytes, kept_bytes, .. } = &self.throttle;
+        // A window holds only one or two long messages. If those were for crowded or paused peers, the link would idle.
+        let lacks_peers = *is_long && turns.len() < super::knob("OPEN", MOST_OPEN as f64) as usize && self.first_idle_turn().is_none();
+        let room_bytes = if lacks_peers { *budget_bytes } else { self.window_bytes() }.saturating_sub(*kept_bytes);
         if self.strangers.len() < MAX_STRANGERS { room_bytes } else { 0 }
     }
 
-    /// x
-    pub fn landed(&mut self, to: Rank, number: u32) {
-        let Some(peer) = self.peers.get_mut(&to) else { return };
-        let stream = &mut peer.streams[Lane::Bulk as usize];
-        let Some(frame) = stream.unacked.get_mut(number.wrapping_sub(stream.acked) as usize) else { return };
-        if !std::mem::replace(&mut frame.timing.has_landed, true) {
-            peer.backlog.in_flight -= frame.paced;
-            self.throttle.outlet.land(frame.timing.place);
-            self.throttle.enlist(to, &mut peer.backlog);
-        }
-    }
-
-    /// Whether another message for `rank` would be next in its line. If not, one for another peer serves the link better.
+    /// Whether a message for `rank` would be the next to leave for it. If not, one for another peer serves the link better.
     pub fn has_room_for(&self, rank: Rank) -> bool {
-        self.peers.get(&rank).is_none_or(|it| it.backlog.held.is_empty() && it.backlog.in_flight <= it.backlog.window.bytes)
+        self.peers.get(&rank).is_none_or(|peer| peer.backlog.held.is_empty())
     }
 
-    /// A link to another host puts up to so many bytes in a packet.
-    pub fn set_rate(&mut self, rate: f64) {
-        let mut pacer = super::pacer::Pacer::default();
-        pacer.bytes_per_s = rate;
-        self.throttle.outlet.pacer = (rate > 0.0).then_some(pacer);
-    }
-    /// x
-    pub fn set_packet_bytes(&mut self, bytes: usize) {
-        self.throttle.packet_bytes = Some(bytes).filter(|&bytes| bytes >= PACKET_BYTES);
+    /// The place in line of the first peer that has nothing in flight.
+    fn first_idle_turn(&self) -> Option<usize> {
+        let is_idle = |rank| self.peers.get(rank).is_some_and(|peer| peer.backlog.in_flight == 0);
+        self.throttle.turns.iter().take(MOST_OPEN).position(is_idle)
     }
 
     /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
@@ -271,9 +287,10 @@ impl Channels {
         let greets = self.open(to)?.came_from.is_none() && self.strangers.insert(to);
         let (backlog, throttle) = (&mut self.peers.get_mut(&to)?.backlog, &mut self.throttle);
         backlog.window.guess(throttle.first_peer_bytes);
-        if throttle.outlet.pacer.is_some() { backlog.window.bytes = super::knob("PW", 2e6) as usize; }
         throttle.kept_bytes += HEADER_BYTES + payload.len();
-        throttle.message_bytes = payload.len();
+        let outlet_bytes = throttle.outlet.window_bytes();
+        throttle.is_long = payload.len() > LONG_BYTES
+            && throttle.receipts.fragment_bytes(outlet_bytes, usize::MAX).is_some_and(|it| it < payload.len());
         let is_filling = throttle.kept_bytes > throttle.spare_bytes.min(throttle.budget_bytes) / FILLING;
         let number = backlog.given;
         backlog.given = number.wrapping_add(1);
@@ -293,6 +310,7 @@ impl Channels {
             self.peers.entry(rank).and_modify(|peer| throttle.enlist(rank, &mut peer.backlog));
         }
         while self.take_turn(now) {}
+        self.throttle.receipts.note_look(now, self.throttle.outlet.round_trip());
     }
 
     /// Lets bulk go on, if it has paused for the news of a death.
@@ -307,14 +325,13 @@ impl Channels {
 
     /// Serves the next peer, if there is one and the outlet has room.
     fn take_turn(&mut self, now: Time) -> bool {
-        let throttle = &mut self.throttle;
-        if super::knob("IDLE", 1.0) > 0.0 && throttle.outlet.is_ample() && let Some(at) = throttle.turns.iter().position(|it| self.peers[it].backlog.in_flight <= super::knob("SHARE", 0.0) as usize) {
-            let first = throttle.turns.remove(at).unwrap();
-            throttle.turns.push_front(first);
-        }
-        let Some(to) = throttle.turns.pop_front_if(|_| now >= throttle.outlet.room_at()) else {
+        if now < self.throttle.outlet.room_at() {
             return false;
-        };
+        }
+        // Where senders meet, frames take longer. So that peer is sent less, and the next more.
+        let at = self.throttle.is_long.then(|| self.first_idle_turn()).flatten();
+        let throttle = &mut self.throttle;
+        let Some(to) = throttle.turns.remove(at.unwrap_or(0)) else { return false };
         let Some(Peer { backlog, .. }) = self.peers.get_mut(&to) else { return true };
         backlog.has_turn = false;
         let rests_until =
@@ -335,31 +352,11 @@ impl Channels {
     }
 
     fn send_fragment(&mut self, now: Time, to: Rank) {
+        let is_neighbour = self.next_hop(self.me.0, to, Way::Usual) == Some(to) && self.is_far(to);
         let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
         let (backlog, is_first) = (&mut peer.backlog, peer.came_from.is_none());
         let Some((mut payload, eager)) = backlog.held.pop_front() else { return };
-        let (window, frame_bytes) = (backlog.window.bytes, throttle.outlet.frame_bytes());
-        let has_queued = throttle.outlet.window.has_narrowed() || backlog.window.has_narrowed();
-        let whole_bytes = frame_bytes.min(window).max(if has_queued || backlog.is_cut {
-            FRAGMENT_BYTES
-        } else {
-            SHORT_BYTES
-        });
-        let was_cut = backlog.is_cut;
-        let mut length = payload.len();
-        if length > whole_bytes {
-            let most_bytes = frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
-            length = length.div_ceil(length.div_ceil(most_bytes));
-            if let Some(packet_bytes) = throttle.packet_bytes.filter(|_| throttle.outlet.is_ample() && window.min(frame_bytes) >= 8 << 10) {
-                // TCP acknowledges every second packet at once. After an odd one it waits, and ours takes its place.
-                let packets = ((length + HEADER_BYTES) / packet_bytes) | super::knob("ODD", 1.0) as usize;
-                length = (packets.max(1) * packet_bytes - HEADER_BYTES).min(payload.len());
-            }
-        }
-        let is_paced = throttle.outlet.pacer.is_some() || (super::knob("LAND", 0.0) > 0.0 && throttle.outlet.is_ample() && (was_cut || payload.len() > 300_000) && window >= 60_000);
-        if is_paced {
-            length = (super::knob("FRAME", 4.0) as usize * throttle.packet_bytes.unwrap() - HEADER_BYTES).min(payload.len());
-        }
+        let (length, receipt) = throttle.cut(backlog, payload.len(), is_neighbour && peer.way == Way::Usual);
         let has_more = length < payload.len();
         backlog.is_cut = has_more;
         if has_more {
@@ -370,12 +367,16 @@ impl Channels {
         backlog.in_flight += paced;
         let place = throttle.outlet.send(now, paced);
         throttle.enlist(to, backlog);
+        throttle.receipts.awaited += usize::from(receipt == Receipt::Awaited);
         let is_filling = throttle.outlet.used_bytes() > throttle.outlet.window_bytes() / FILLING
-            || backlog.in_flight > window / FILLING;
-        let timing = Timing { place, usage: backlog.window.usage(backlog.in_flight), is_first, patient_until: if is_paced && has_more { now + self.timeouts.patience } else { Time::ZERO }, ..Timing::at(now) };
+            || backlog.in_flight > backlog.window.bytes / FILLING;
+        let is_patient = has_more && receipt == Receipt::Awaited;
+        let patient_until = if is_patient { now + self.timeouts.patience } else { Time::ZERO };
+        let usage = backlog.window.usage(backlog.in_flight);
+        let timing = Timing { at: now, place, usage, is_first, receipt, patient_until };
         let frame = Unacked { payload: payload.clone(), sum, paced, has_more, timing };
         let (number, way) = (peer.push(now, Lane::Bulk, frame), peer.way);
-        self.emit(to, way, (Kind::Bulk, number, if is_paced { !has_more } else { eager || is_filling }), payload, sum);
+        self.emit(to, way, (Kind::Bulk, number, !is_patient && (eager || is_filling)), payload, sum);
         self.look_by(now + self.timeouts.probe);
         self.avoid_suspects(now, to);
     }

@@ -65,8 +65,6 @@ impl Rotation {
         let hosts = Vec::from_iter((0..shape.hosts * shape.ranks).map(|rank| (rank / shape.ranks) as u64));
         let mut channels = Ranks::on(&hosts).channels;
         channels.iter_mut().for_each(|it| it.set_packet_bytes(PACKET_BYTES));
-        let rate = knob("RATE", 0.0) * shape.link_bytes_per_s / shape.ranks as f64;
-        channels.iter_mut().zip(0..).for_each(|(it, at)| it.set_rate(rate * (1.0 + knob("SPREAD", 0.0) * ((mix(at) % 200) as f64 / 100.0 - 1.0))));
         let gateways = hosts.iter().map(|_| Gateway::default()).collect();
         let (free_at, leaving) = (vec![[Time::ZERO; 2]; shape.hosts], vec![VecDeque::new(); shape.hosts]);
         Rotation { landing: Vec::new(), shape, now: Time::ZERO, channels, gateways, free_at, leaving }
@@ -152,7 +150,7 @@ impl Rotation {
             match *stage {
                 1 => *at = self.free_at[to.index() / self.shape.ranks][0],
                 2 => *at = self.now.max(self.free_at[from.index() / self.shape.ranks][1]) + Duration::from_millis(mix(at.as_micros() as u64) % (4 * self.shape.ranks as u64).min(16)),
-                _ => self.channels[from.index()].landed(*to, *number),
+                _ => self.channels[from.index()].take_receipt(*to, *number),
             }
             *stage < 3
         });
@@ -162,7 +160,7 @@ impl Rotation {
                 cost.note(1, free_at.saturating_sub(at), frame.bytes());
                 *free_at = at.max(*free_at) + Duration::from_secs_f64(frame.bytes() as f64 / self.shape.link_bytes_per_s);
                 let header = Header::of(&frame).unwrap();
-                if header.kind == Kind::Bulk && knob("LAND", 0.0) > 0.0 { self.landing.push((*free_at, 0, from, to, header.number)); }
+                if header.kind == Kind::Bulk { self.landing.push((*free_at, 0, from, to, header.number)); }
                 self.gateways[to.index()].inbox.push_back((*free_at, from, frame));
             }
         }
@@ -180,7 +178,7 @@ fn busy(host: usize, now: Time) -> Duration {
 fn explore() {
     let two = Shape { hosts: 161, ranks: 2, link_bytes_per_s: 31.25e6, message_bytes: 850_000, in_a_row: 1, absence: busy };
     let eight = Shape { hosts: 65, ranks: 8, link_bytes_per_s: 62.5e6, message_bytes: 1_000_000, in_a_row: 4, absence: busy };
-    let starved = Shape { absence: |host, now| if host % 32 == 5 { Duration::from_millis(100) } else if host == 9 && now.as_millis() % 2500 < 100 { Duration::from_millis(500) } else { busy(host, now) }, ..two };
+    let starved = Shape { absence: |host, now| if host % 32 == 5 { Duration::from_millis(if now.as_millis() % 50 < 15 { 0 } else { 35 }) } else if host == 9 && now.as_millis() % 2500 < 100 { Duration::from_millis(500) } else { busy(host, now) }, ..two };
     let all = [two, eight, starved].map(|shape| std::thread::spawn(move || { let mut it = Rotation::new(shape); [it.step(), it.step()] }));
     for cost in all.into_iter().flat_map(|it| it.join().unwrap()) {
         println!("floors {:.3?} frames {:.2?} packets {:.1} queues {:.3?} over {:.2?}", cost.floors, cost.frames, cost.packets, cost.queue_s, cost.over);

@@ -131,7 +131,7 @@ impl Link {
             State::Dialling(_) => false,
             State::Open(open) => !open.broken && open.pool.is_none() && open.transport.is_at_rest(),
         };
-        is_quiet && self.queue.is_empty() && self.loss.is_none()
+        is_quiet && self.queue.is_empty() && !self.queue.owes_receipts() && self.loss.is_none()
     }
 
     /// Closes the link and drops its queue, and the core is not told.
@@ -449,6 +449,15 @@ impl Link {
         self.close();
         deliver.push(Event::LinkLost { peer, refused: false });
         moved
+    }
+
+    pub fn give_receipts(&mut self, deliver: &mut Vec<Event>) {
+        if let State::Open(open) = &self.state
+            && self.queue.owes_receipts()
+        {
+            let receipts = self.queue.take_receipts(open.transport.unacknowledged_bytes());
+            deliver.extend(receipts.map(|number| Event::Receipt(self.peer, number)));
+        }
     }
 
     /// Whether a read or a write has something to do.

@@ -19,6 +19,8 @@ const TURN_BYTES: usize = 4 << 20;
 const OWN_EXPENDABLE_BYTES: usize = 512;
 /// Nobody wakes for an audit: a rank that waits for a link keeps probing it, and so takes turns.
 const BETWEEN_AUDITS: Duration = Duration::from_millis(500);
+/// Nor for receipts, which cost a system call for each link that owes some. The core takes turns while it awaits them.
+const BETWEEN_RECEIPTS: Duration = Duration::from_micros(500);
 /// More dials at once would hold up the rounds that go on meanwhile.
 const DIALS_AHEAD: usize = 8;
 
@@ -37,6 +39,7 @@ pub(super) struct Links {
     /// At least the expendable bytes that wait. It is counted afresh only when it reaches `relay_bytes`.
     expendable_bound: usize,
     next_audit: Instant,
+    next_receipts: Instant,
     limits: Limits,
     /// Proven ranks of this host whose welcome waits until descriptors may be passed, oldest first, and when that is.
     unwelcomed: Vec<Neighbour>,
@@ -64,6 +67,7 @@ impl Links {
             relay_bytes: job_config.relay_bytes(),
             expendable_bound: 0,
             next_audit: Instant::now(),
+            next_receipts: Instant::now(),
             limits: Limits::of(timeout),
             unwelcomed: Vec::new(),
             welcomes_at: Instant::now(),
@@ -252,6 +256,13 @@ impl Links {
             if self.all[number].audit(now, self.limits) {
                 self.stir(number);
             }
+        }
+    }
+
+    pub fn give_receipts(&mut self, now: Instant, deliver: &mut Vec<Event>) {
+        if now >= self.next_receipts {
+            self.next_receipts = now + BETWEEN_RECEIPTS;
+            self.active.iter().for_each(|&number| self.all[number].give_receipts(deliver));
         }
     }
 

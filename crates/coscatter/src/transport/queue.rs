@@ -10,6 +10,7 @@ const FRAMES_A_WRITE: usize = 64;
 struct Waiting {
     frame: Frame,
     expendable: bool,
+    receipt: Option<u32>,
 }
 
 #[derive(Default)]
@@ -19,6 +20,9 @@ pub(super) struct Queue {
     urgent: VecDeque<Waiting>,
     ordinary: VecDeque<Waiting>,
     expendable_bytes: usize,
+    written_bytes: u64,
+    /// The receipts of the frames that have been written, each with the total that was written by its end.
+    receipts: VecDeque<(u64, u32)>,
 }
 
 impl Queue {
@@ -30,12 +34,12 @@ impl Queue {
         self.expendable_bytes
     }
 
-    pub fn push(&mut self, frame: Frame, Urgency { urgent, expendable }: Urgency) {
+    pub fn push(&mut self, frame: Frame, Urgency { urgent, expendable, receipt }: Urgency) {
         if expendable {
             self.expendable_bytes += frame.bytes();
         }
         let lane = if urgent { &mut self.urgent } else { &mut self.ordinary };
-        lane.push_back(Waiting { frame, expendable });
+        lane.push_back(Waiting { frame, expendable, receipt });
     }
 
     /// Makes one write of whole frames, stopping once it has `enough` bytes. Gives the number written.
@@ -58,7 +62,19 @@ impl Queue {
         Ok(written)
     }
 
+    pub fn owes_receipts(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    /// The receipts for the frames that the other host has, if it lacks the last `unacknowledged_bytes`.
+    pub fn take_receipts(&mut self, unacknowledged_bytes: u64) -> impl Iterator<Item = u32> {
+        let arrived_bytes = self.written_bytes.saturating_sub(unacknowledged_bytes);
+        let count = self.receipts.partition_point(|&(end, _)| end <= arrived_bytes);
+        self.receipts.drain(..count).map(|(_, receipt)| receipt)
+    }
+
     fn advance(&mut self, mut written: usize) {
+        self.written_bytes += written as u64;
         while written > 0 {
             let fresh = || Some((self.urgent.pop_front().or_else(|| self.ordinary.pop_front())?, 0));
             let Some((waiting, done)) = self.begun.take().or_else(fresh) else { return };
@@ -68,6 +84,7 @@ impl Queue {
                 return;
             }
             written -= left;
+            self.receipts.extend(waiting.receipt.map(|it| (self.written_bytes - written as u64, it)));
             if waiting.expendable {
                 self.expendable_bytes -= waiting.frame.bytes();
             }

@@ -87,6 +87,11 @@ impl Socket {
         self.set_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes.try_into().unwrap_or(libc::c_int::MAX));
     }
 
+    /// Zero if the kernel does not say.
+    pub fn receive_buffer_bytes(&self) -> usize {
+        sockopt::socket_recv_buffer_size(self).unwrap_or(0)
+    }
+
     /// The most that one of TCP's packets holds, if the kernel says.
     pub fn packet_bytes(&self) -> Option<usize> {
         Some(crate::os::tcp::info(self.as_fd()).tcpi_advmss as usize).filter(|&bytes| bytes > 0)

@@ -48,6 +48,11 @@ pub(super) trait Transport: Send {
         None
     }
 
+    /// How much of what was written may not have reached the other host.
+    fn unacknowledged_bytes(&self) -> u64 {
+        0
+    }
+
     /// Starts to fetch what the next write or read will touch, so that the cache misses of many links overlap.
     fn prefetch(&self, _for_write: bool) {}
 

@@ -29,12 +29,15 @@ pub(in crate::transport) struct Stream {
     reminded_at: Instant,
     /// How many bytes make the socket readable.
     awaited_bytes: usize,
+    /// Before Linux 4.18, a socket that awaited more than its buffer holds would never be reported.
+    most_awaited_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: Socket) -> Stream {
         socket.stop_keepalives();
         Stream {
+            most_awaited_bytes: socket.receive_buffer_bytes() / 4,
             socket,
             readable: true,
             writable: true,
@@ -105,10 +108,15 @@ impl Transport for Stream {
     }
 
     fn await_bytes(&mut self, bytes: usize) {
+        let bytes = bytes.min(self.most_awaited_bytes);
         let bytes = if bytes < LEAST_AWAITED_BYTES || knob("LOWAT", 1.0) == 0.0 { 1 } else { bytes };
         if std::mem::replace(&mut self.awaited_bytes, bytes) != bytes {
             self.socket.await_bytes(bytes);
         }
+    }
+
+    fn unacknowledged_bytes(&self) -> u64 {
+        self.socket.unacknowledged()
     }
 
     fn packet_bytes(&self) -> Option<usize> {

@@ -30,9 +30,9 @@ pub(super) const JOB_CONFIG: JobConfig = JobConfig {
     keep: 2,
     policy: Policy::Direct,
 };
-const ORDINARY: Urgency = Urgency { urgent: false, expendable: false };
-const URGENT: Urgency = Urgency { urgent: true, expendable: false };
-const EXPENDABLE: Urgency = Urgency { urgent: false, expendable: true };
+const ORDINARY: Urgency = Urgency { urgent: false, expendable: false, receipt: None };
+const URGENT: Urgency = Urgency { urgent: true, expendable: false, receipt: None };
+const EXPENDABLE: Urgency = Urgency { urgent: false, expendable: true, receipt: None };
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The hosts of two ranks that talk by TCP, and of two that share memory.

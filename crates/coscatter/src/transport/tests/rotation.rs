@@ -62,6 +62,7 @@ impl Gateway {
                 },
                 Event::LinkLost { peer, refused } => self.channels.link_lost(now, peer, refused),
                 Event::PacketBytes(bytes) if knob("MSS", 1.0) > 0.0 => self.channels.set_packet_bytes(bytes),
+                Event::Receipt(to, number) => self.channels.take_receipt(to, number),
                 _ => {}
             }
         }
@@ -129,7 +130,6 @@ fn run_rank(rank: u32) {
     // One connection for each pair of hosts.
     let aheads = (1..hosts).filter(|&ahead| ahead.min(hosts - ahead) % ranks == rank % ranks);
     let peers = Vec::from_iter(aheads.map(|ahead| Rank((host + ahead) % hosts * ranks + rank % ranks)));
-    it.channels.set_rate(knob("RANKRATE", 0.0));
     it.barrier("joined");
     // These make the links, and set the clocks.
     peers.iter().for_each(|&to| it.channels.send(it.start.elapsed(), to, Lane::Control, Bytes::new()));
