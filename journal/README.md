@@ -101,6 +101,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
 | [networks](networks.md) | Which network do links take, when are they dialled, and how long does TCP wait? |
 | [one-window](one-window.md) | What left some hosts underfed, and how small can the throttle be? |
+| [receipts](receipts.md) | How does a long message cross a full link in as few packets as plain TCP needs? |
 | [sharing-a-link](sharing-a-link.md) | How does a job keep its share beside other programs' TCP, and could a smaller throttle do? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |

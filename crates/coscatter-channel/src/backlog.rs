@@ -72,7 +72,13 @@ impl Backlog {
     }
 
     /// Takes in the next frame of the bulk lane, and gives the message that it completes.
-    pub fn reassemble(&mut self, now: Time, payload: Bytes, has_more: bool, buffers: &Buffers) -> Option<Bytes> {
+    pub fn reassemble(
+        &mut self,
+        now: Time,
+        payload: Bytes,
+        has_more: bool,
+        buffers: &Buffers,
+    ) -> Option<Bytes> {
         if self.partial.is_empty() && !has_more {
             return Some(payload);
         }

@@ -149,7 +149,7 @@ impl Header {
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
         let flags = u8::from(self.is_unhurried) << 7
- | (self.hops & 7) << 4
+            | (self.hops & 7) << 4
             | u8::from(self.is_crowded) << 3
             | u8::from(self.wait.is_vague) << 2
             | u8::from(self.eager) << 1
@@ -184,7 +184,7 @@ impl Header {
             },
             is_crowded: frame.header[7] & 8 != 0,
             hops: frame.header[7] >> 4 & 7,
-is_unhurried: frame.header[7] & 128 != 0,
+            is_unhurried: frame.header[7] & 128 != 0,
             has_more: frame.header[7] & 1 != 0,
             eager: frame.header[7] & 2 != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
@@ -210,7 +210,7 @@ fn frames_match_the_wires_digest() {
                 kind,
                 hops: 1,
                 eager: true,
-is_unhurried: true,
+                is_unhurried: true,
                 has_more: true,
                 wait: Wait { least: Duration::from_millis(44), is_vague: true },
                 inflow_per_s: 3_000_000,

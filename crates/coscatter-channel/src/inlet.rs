@@ -43,13 +43,18 @@ impl Inlet {
         self.bytes_per_s / (1.0 + now.saturating_sub(self.at).as_secs_f64() / SPAN_S / 4.0).powi(4)
     }
 
+    /// Whether the host takes in so much that it may be starved of cores.
+    pub fn is_taxed(&self, now: Time) -> bool {
+        self.bytes_per_s(now) * self.ranks_on_host >= TAXING_BYTES_PER_S
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.late_since.is_some_and(|since| !self.has_been_clear || self.at >= since + STANDING)
     }
 
     pub fn add(&mut self, now: Time, from: Option<Host>, bytes: usize, wait: Duration) {
         (self.bytes_per_s, self.at) = (self.bytes_per_s(now) + bytes as f64 / SPAN_S, now);
-        let is_taxed = self.bytes_per_s * self.ranks_on_host >= TAXING_BYTES_PER_S;
+        let is_taxed = self.is_taxed(now);
         let is_late = wait.as_secs_f64() > if is_taxed { TAXED_QUEUE_S } else { allowed_s(self.bytes_per_s) };
         let earlier = std::mem::replace(&mut self.queued_from, from.filter(|_| is_late));
         if earlier.zip(self.queued_from).is_some_and(|(one, other)| one != other) {

@@ -100,7 +100,7 @@ impl Outlet {
         (self.sent - self.arrived) as usize
     }
 
-    fn is_ample(&self) -> bool {
+    pub fn is_ample(&self) -> bool {
         self.window.bytes as f64 * self.ranks_on_host >= AMPLE_BYTES_PER_S * self.took_s
     }
 
@@ -165,7 +165,7 @@ impl Outlet {
         self.back_s += ((trip.took_s - trip.wait_s).min(MOST_BACK_S) - self.back_s) / 8.0;
         let own_s = trip.took_s * trip.bytes / self.window_bytes() as f64 / self.ranks_on_host;
         let ample_s = MOST_EXTRA_S * inflow_per_s * self.ranks_on_host / AMPLE_BYTES_PER_S;
-        let allowed_s = QUEUE_S + (own_s + ample_s.min(MOST_AMPLE_S)).min(MOST_EXTRA_S) + super::knob("MORE", 0.0);
+        let allowed_s = QUEUE_S + (own_s + ample_s.min(MOST_AMPLE_S)).min(MOST_EXTRA_S);
         self.window.judge(now, trip, place.usage, [allowed_s, inflow_per_s], true);
         let (first, has_second, frames) = self.witnesses.get_or_insert((peer, false, 0));
         (*has_second, *frames) = (*has_second || *first != peer, frames.saturating_add(1));
@@ -177,7 +177,7 @@ impl Outlet {
         // On a host that is starved of cores, frames also wait on their way out, though its link has room.
         let is_taxed = inflow_per_s * self.ranks_on_host >= TAXING_BYTES_PER_S;
         let trip_s = (self.back_s + allowed_s).max(if is_taxed { self.took_s } else { 0.0 });
-        self.window.bytes = self.window.bytes.max((super::knob("KEPT", KEPT_PACE) * inflow_per_s * trip_s) as usize);
+        self.window.bytes = self.window.bytes.max((KEPT_PACE * inflow_per_s * trip_s) as usize);
     }
 
     /// A link is fast if no queue forms on it, however little this rank's core gives it.

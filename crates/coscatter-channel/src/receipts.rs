@@ -13,10 +13,12 @@ use super::window::PACKET_BYTES;
 use coscatter_base::{Rank, Time};
 use std::time::Duration;
 
-/// The least such fragment, which is two of the longest packets. A narrower window needs to hear of every wait.
+/// The least such fragment, which is two of the longest packets.
 const LEAST_BYTES: usize = 120_000;
-/// A window holds so many, or it would stand half empty while it waits for a receipt.
-const FRAGMENTS: usize = 4;
+/// The windows of a host's ranks together hold so many, and each at least so many. Fewer leave the link idle while their
+/// receipts are awaited, and more only wake their receivers.
+const HOST_FRAGMENTS: usize = 10;
+const RANK_FRAGMENTS: usize = 2;
 /// A link finds receipts only when it is looked at, which it is about so often in a round trip, within these times.
 const LOOKS: u32 = 4;
 const BETWEEN_LOOKS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(16)];
@@ -24,26 +26,38 @@ const BETWEEN_LOOKS: [Duration; 2] = [Duration::from_millis(1), Duration::from_m
 #[derive(Default)]
 pub(super) struct Receipts {
     /// What one packet holds, if there are links that give receipts.
-    packet_bytes: Option<usize>,
-    /// How many are awaited, and when to look for them.
+    pub packet_bytes: Option<usize>,
+    /// How many fragments the outlet's window holds.
+    fragments: usize,
+    /// How many are awaited, and when to look for them. A peer that is dead is not worth waking for, so that ends.
     pub awaited: usize,
+    pub awaited_until: Time,
     pub look_at: Option<Time>,
 }
 
 impl Receipts {
+    pub fn new() -> Receipts {
+        Receipts { fragments: HOST_FRAGMENTS, ..Receipts::default() }
+    }
+
+    pub fn share_link(&mut self, ranks_on_host: usize) {
+        self.fragments = (HOST_FRAGMENTS / ranks_on_host).max(RANK_FRAGMENTS);
+    }
+
     /// The payload of a fragment that fills whole packets, unless the outlet's window or the peer's is too narrow for one.
     pub fn fragment_bytes(&self, outlet_bytes: usize, peer_bytes: usize) -> Option<usize> {
         // TCP acknowledges every second packet at once, and an odd one only after 40 ms.
-        let pair_bytes = 2 * self.packet_bytes.filter(|_| super::knob("LAND", 1.0) > 0.0)?;
-        let wanted_bytes = (outlet_bytes / super::knob("FRAGMENTS", FRAGMENTS as f64) as usize).min(peer_bytes).max(LEAST_BYTES);
-        ((outlet_bytes / 2).min(peer_bytes) >= LEAST_BYTES)
+        let pair_bytes = 2 * self.packet_bytes?;
+        let wanted_bytes = (outlet_bytes / self.fragments).min(peer_bytes).max(LEAST_BYTES);
+        ((outlet_bytes / RANK_FRAGMENTS).min(peer_bytes) >= LEAST_BYTES)
             .then(|| (wanted_bytes / pair_bytes).max(1) * pair_bytes - HEADER_BYTES)
     }
 
     /// The links have just been looked at.
     pub fn note_look(&mut self, now: Time, round_trip: Duration) {
         let [least, most] = BETWEEN_LOOKS;
-        self.look_at = (self.awaited > 0).then(|| now + (round_trip / super::knob("LOOKS", LOOKS as f64) as u32).clamp(least, most));
+        self.look_at = (self.awaited > 0 && now < self.awaited_until)
+            .then(|| now + (round_trip / LOOKS).clamp(least, most));
     }
 }
 

@@ -33,13 +33,13 @@ impl Channels {
 
     /// Since when `rank` has owed an answer, if it does.
     pub fn unanswered_since(&self, rank: Rank) -> Option<Time> {
-        self.peers.get(&rank)?.unanswered_since()
+        self.peers.get(&rank)?.unanswered_since().filter(|&since| since <= self.now)
     }
 
     /// When `rank` was last heard from, if it owes no answer.
     pub fn idle_since(&self, rank: Rank) -> Option<Time> {
         let Some(peer) = self.peers.get(&rank) else { return Some(Time::ZERO) };
-        peer.unanswered_since().is_none().then_some(peer.heard_at)
+        self.unanswered_since(rank).is_none().then_some(peer.heard_at)
     }
 
     /// This process of our own host has ended. If the news will wait in queues, it sets off sooner.

@@ -2,7 +2,8 @@
 //!
 //! A control frame overtakes bulk in this process, but not in a socket or a switch. So bulk waits here, until the [`Outlet`]
 //! has room on this host's link, and the peer's [`Window`](super::window::Window) on that peer's. Messages leave in the
-//! order in which they came. One is cut into fragments only if it would take a link longer than its queue may.
+//! order in which they came. One is cut into fragments only if it would take a link longer than its queue may. Long ones
+//! take turns, a few packets at a time, and their links' [`Receipts`] stand in for all acknowledgements but the last.
 //!
 //! On fast links neither binds, and nothing waits here.
 //!
@@ -11,13 +12,13 @@
 use super::Channels;
 use super::backlog::{Backlog, Receipt, Timing};
 use super::clock::Wait;
+use super::frame::Way;
 use super::frame::{HEADER_BYTES, Header, Kind};
 use super::inlet::{self, Inlet};
 use super::lull::Lull;
 use super::outlet::Outlet;
 use super::peer::{Lane, Peer, Unacked};
 use super::receipts::Receipts;
-use super::frame::Way;
 use super::window::{FRAGMENT_BYTES, OPEN_S, PACKET_BYTES, Trip};
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
@@ -81,7 +82,8 @@ pub(super) struct Throttle {
 impl Throttle {
     pub fn new(budget_bytes: usize) -> Throttle {
         let (first_peer_bytes, spare_bytes) = (PACKET_BYTES, RANK_SPARE_BYTES);
-        Throttle { outlet: Outlet::new(), first_peer_bytes, budget_bytes, spare_bytes, ..Throttle::default() }
+        let (outlet, receipts) = (Outlet::new(), Receipts::new());
+        Throttle { outlet, receipts, first_peer_bytes, budget_bytes, spare_bytes, ..Throttle::default() }
     }
 
     /// What has been measured outlasts a roster.
@@ -89,6 +91,7 @@ impl Throttle {
         self.first_peer_bytes = (FIRST_BYTES / ranks).max(PACKET_BYTES);
         self.spare_bytes = (HOST_SPARE_BYTES / ranks_on_host).max(RANK_SPARE_BYTES);
         self.outlet.share_link(ranks_on_host);
+        self.receipts.share_link(ranks_on_host);
         self.inlet.ranks_on_host = ranks_on_host as f64;
     }
 
@@ -208,19 +211,26 @@ impl Throttle {
         self.enlist(from, backlog);
     }
 
+    /// The length of a fragment with a receipt. A slower link's window needs to hear of every wait, and its packets cost little.
+    fn fragment_bytes(&self, now: Time, peer_bytes: usize) -> Option<usize> {
+        let is_worthwhile = self.outlet.is_ample() || self.inlet.is_taxed(now);
+        self.receipts.fragment_bytes(self.outlet.window_bytes(), peer_bytes).filter(|_| is_worthwhile)
+    }
+
     /// How much of the `bytes` that are left of a message goes in the next frame. Only a link to the peer itself gives receipts.
-    fn cut(&self, backlog: &Backlog, bytes: usize, is_direct: bool) -> (usize, Receipt) {
+    fn cut(&self, now: Time, backlog: &Backlog, bytes: usize, is_direct: bool) -> (usize, Receipt) {
         let (window, frame_bytes) = (backlog.window.bytes, self.outlet.frame_bytes());
         let has_queued = self.outlet.window.has_narrowed() || backlog.window.has_narrowed();
         let least_bytes = if has_queued || backlog.is_cut { FRAGMENT_BYTES } else { SHORT_BYTES };
         let fits = bytes <= frame_bytes.min(window).max(least_bytes);
-        match self.receipts.fragment_bytes(self.outlet.window_bytes(), window) {
+        match self.fragment_bytes(now, window) {
             Some(most_bytes) if is_direct && (backlog.is_cut || !fits || bytes > LONG_BYTES) => {
                 (if bytes <= most_bytes + most_bytes / 2 { bytes } else { most_bytes }, Receipt::Awaited)
             }
             _ if fits => (bytes, Receipt::Unwanted),
             _ => {
-                let most_bytes = frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
+                let most_bytes =
+                    frame_bytes.min((window / 2).max(window.clamp(FRAGMENT_BYTES, PACKET_BYTES)));
                 (bytes.div_ceil(bytes.div_ceil(most_bytes)), Receipt::Unwanted)
             }
         }
@@ -239,14 +249,10 @@ impl Channels {
     pub fn room_bytes(&self) -> usize {
         let Throttle { turns, is_long, budget_bytes, kept_bytes, .. } = &self.throttle;
         // A window holds only one or two long messages. If those were for crowded or paused peers, the link would idle.
-        let lacks_peers = *is_long && turns.len() < super::knob("OPEN", MOST_OPEN as f64) as usize && self.first_idle_turn().is_none();
-        let room_bytes = if lacks_peers { *budget_bytes } else { self.window_bytes() }.saturating_sub(*kept_bytes);
+        let lacks_peers = *is_long && turns.len() < MOST_OPEN && self.first_idle_turn().is_none();
+        let room_bytes =
+            if lacks_peers { *budget_bytes } else { self.window_bytes() }.saturating_sub(*kept_bytes);
         if self.strangers.len() < MAX_STRANGERS { room_bytes } else { 0 }
-    }
-
-    /// Whether a message for `rank` would be the next to leave for it. If not, one for another peer serves the link better.
-    pub fn has_room_for(&self, rank: Rank) -> bool {
-        self.peers.get(&rank).is_none_or(|peer| peer.backlog.held.is_empty())
     }
 
     /// The place in line of the first peer that has nothing in flight.
@@ -288,9 +294,8 @@ impl Channels {
         let (backlog, throttle) = (&mut self.peers.get_mut(&to)?.backlog, &mut self.throttle);
         backlog.window.guess(throttle.first_peer_bytes);
         throttle.kept_bytes += HEADER_BYTES + payload.len();
-        let outlet_bytes = throttle.outlet.window_bytes();
         throttle.is_long = payload.len() > LONG_BYTES
-            && throttle.receipts.fragment_bytes(outlet_bytes, usize::MAX).is_some_and(|it| it < payload.len());
+            && throttle.fragment_bytes(now, usize::MAX).is_some_and(|it| it < payload.len());
         let is_filling = throttle.kept_bytes > throttle.spare_bytes.min(throttle.budget_bytes) / FILLING;
         let number = backlog.given;
         backlog.given = number.wrapping_add(1);
@@ -356,7 +361,8 @@ impl Channels {
         let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
         let (backlog, is_first) = (&mut peer.backlog, peer.came_from.is_none());
         let Some((mut payload, eager)) = backlog.held.pop_front() else { return };
-        let (length, receipt) = throttle.cut(backlog, payload.len(), is_neighbour && peer.way == Way::Usual);
+        let (length, receipt) =
+            throttle.cut(now, backlog, payload.len(), is_neighbour && peer.way == Way::Usual);
         let has_more = length < payload.len();
         backlog.is_cut = has_more;
         if has_more {
@@ -367,7 +373,10 @@ impl Channels {
         backlog.in_flight += paced;
         let place = throttle.outlet.send(now, paced);
         throttle.enlist(to, backlog);
-        throttle.receipts.awaited += usize::from(receipt == Receipt::Awaited);
+        if receipt == Receipt::Awaited {
+            throttle.receipts.awaited += 1;
+            throttle.receipts.awaited_until = now + self.timeouts.patience;
+        }
         let is_filling = throttle.outlet.used_bytes() > throttle.outlet.window_bytes() / FILLING
             || backlog.in_flight > backlog.window.bytes / FILLING;
         let is_patient = has_more && receipt == Receipt::Awaited;

@@ -331,7 +331,7 @@ fn any_frame() -> impl Strategy<Value = Frame> {
             kind,
             hops,
             eager: hops % 2 == 0,
-is_unhurried: hops % 11 == 0,
+            is_unhurried: hops % 11 == 0,
             has_more: hops % 3 == 0,
             wait: Wait { least: Duration::from_millis(u64::from(hops).pow(2)), is_vague: hops % 7 == 0 },
             inflow_per_s: u64::from(number),

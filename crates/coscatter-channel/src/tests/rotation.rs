@@ -4,40 +4,32 @@ use super::*;
 use coscatter_base::mix;
 
 const PACKET_BYTES: usize = 59_948;
+const MESSAGE_BYTES: usize = 850_000;
+const LINK_BYTES_PER_S: f64 = 31.25e6;
+const HOSTS: usize = 33;
+const RANKS_ON_HOST: usize = 2;
 const TICK: Duration = Duration::from_micros(500);
 const TURNS_AHEAD: usize = 4;
 const ASK: &[u8] = b"ask";
 const GO: &[u8] = b"go";
 
-#[derive(Clone, Copy)]
-struct Shape {
-    hosts: usize,
-    ranks: usize,
-    link_bytes_per_s: f64,
-    message_bytes: usize,
-    in_a_row: usize,
-    /// For how long a host does not run from a time on, if at all.
-    absence: fn(usize, Time) -> Duration,
-}
-
 /// What a step has cost.
 #[derive(Debug, Default)]
 struct Cost {
-    /// When the median rank had sent its last, and when all had arrived, over the time that the bytes need.
+    /// When half of the messages had arrived, and when all had, over the time that all bytes need.
     floors: [f64; 2],
     /// For each message: the frames by kind, and the packets of its bulk.
     frames: [f64; 5],
     packets: f64,
-    /// The longest wait for a link, out and in.
-    queue_s: [f64; 2],
-    over: [f64; 2],
 }
 
-impl Cost {
-    fn note(&mut self, way: usize, wait: Duration, bytes: usize) {
-        self.queue_s[way] += wait.as_secs_f64() * bytes as f64;
-        self.over[way] += if wait.as_millis() > 80 { bytes as f64 } else { 0.0 };
-    }
+/// What is on its way, in the order of its stages.
+enum Packet {
+    Leaving(Frame, Option<u32>),
+    Arriving(Frame, Option<u32>),
+    /// TCP's acknowledgement, which waits in the same queues.
+    ReceiptLeaving(u32),
+    ReceiptArriving(u32),
 }
 
 #[derive(Default)]
@@ -45,142 +37,241 @@ struct Gateway {
     unasked: VecDeque<Rank>,
     unanswered: usize,
     ready: VecDeque<Rank>,
-    inbox: VecDeque<(Time, Rank, Frame)>,
+    inbox: Vec<(Rank, Frame)>,
+    receipts: Vec<(Rank, u32)>,
+    /// From when and until when it did not run.
     absent: [Time; 2],
 }
 
 struct Rotation {
-    shape: Shape,
     now: Time,
-    landing: Vec<(Time, u8, Rank, Rank, u32)>,
     channels: Vec<Channels>,
     gateways: Vec<Gateway>,
-    /// By host: when its link is free, out and in, and the frames that wait to leave.
-    free_at: Vec<[Time; 2]>,
-    leaving: Vec<VecDeque<(Time, [Rank; 2], Frame)>>,
+    gives_receipts: bool,
+    /// For how long a host does not run, from a time in the step on.
+    absence: fn(usize, Duration) -> Duration,
+    /// By host: when its link is free, out and in.
+    free_at: [[Time; 2]; HOSTS],
+    packets: Vec<(Time, [Rank; 2], Packet)>,
+}
+
+fn host(rank: Rank) -> usize {
+    rank.index() / RANKS_ON_HOST
+}
+
+/// Every host is often away for a few milliseconds.
+fn busy(host: usize, now: Duration) -> Duration {
+    let draw = mix((host as u64) << 32 | now.as_micros() as u64);
+    Duration::from_micros(if draw.is_multiple_of(10) { draw >> 32 & 8191 } else { 0 })
 }
 
 impl Rotation {
-    fn new(shape: Shape) -> Rotation {
-        let hosts = Vec::from_iter((0..shape.hosts * shape.ranks).map(|rank| (rank / shape.ranks) as u64));
+    fn new() -> Rotation {
+        let hosts = Vec::from_iter((0..HOSTS * RANKS_ON_HOST).map(|rank| (rank / RANKS_ON_HOST) as u64));
         let mut channels = Ranks::on(&hosts).channels;
         channels.iter_mut().for_each(|it| it.set_packet_bytes(PACKET_BYTES));
-        let gateways = hosts.iter().map(|_| Gateway::default()).collect();
-        let (free_at, leaving) = (vec![[Time::ZERO; 2]; shape.hosts], vec![VecDeque::new(); shape.hosts]);
-        Rotation { landing: Vec::new(), shape, now: Time::ZERO, channels, gateways, free_at, leaving }
+        let (gateways, free_at) =
+            (hosts.iter().map(|_| Gateway::default()).collect(), [[Time::ZERO; 2]; HOSTS]);
+        Rotation {
+            now: Time::ZERO,
+            channels,
+            gateways,
+            gives_receipts: true,
+            absence: busy,
+            free_at,
+            packets: Vec::new(),
+        }
     }
 
     fn step(&mut self) -> Cost {
-        let Shape { hosts, ranks, message_bytes, in_a_row, link_bytes_per_s, .. } = self.shape;
+        let ranks = self.gateways.len();
         for (rank, gateway) in self.gateways.iter_mut().enumerate() {
-            let aheads = (1..hosts).filter(|&ahead| ahead.min(hosts - ahead) % ranks == rank % ranks);
-            gateway.unasked = aheads.map(|it| Rank(((rank + it * ranks) % (hosts * ranks)) as u32)).collect();
+            let aheads = (1..HOSTS).filter(|&it| it.min(HOSTS - it) % RANKS_ON_HOST == rank % RANKS_ON_HOST);
+            gateway.unasked = aheads.map(|it| Rank(((rank + it * RANKS_ON_HOST) % ranks) as u32)).collect();
         }
-        let (message, messages) = (Bytes::from(vec![7; message_bytes]), hosts * (hosts - 1) * in_a_row);
-        let (mut cost, mut arrived, mut sent_at, began) = (Cost::default(), 0, vec![self.now; hosts * ranks], self.now);
-        let floor = Duration::from_secs_f64((messages / hosts * message_bytes) as f64 / link_bytes_per_s);
-        let mut ended = None;
-        // The last acknowledgements count too.
-        while ended.is_none_or(|at| self.now < at + Duration::from_secs(3)) {
+        let (message, messages) = (Bytes::from(vec![7; MESSAGE_BYTES]), HOSTS * (HOSTS - 1));
+        let floor = Duration::from_secs_f64(((HOSTS - 1) * MESSAGE_BYTES) as f64 / LINK_BYTES_PER_S);
+        let (mut cost, mut arrived, began, mut times) = (Cost::default(), 0, self.now, [None; 2]);
+        // The last acknowledgements count too, and the connections go cold.
+        while times[1].is_none_or(|at| self.now < at + Duration::from_secs(3)) {
             self.now += TICK;
             assert!(self.now < began + 60 * floor, "the step never ends");
-            for (rank, sent_at) in sent_at.iter_mut().enumerate() {
-                let bulk = cost.packets;
-                arrived += self.turn(rank, &message, &mut cost);
-                *sent_at = if cost.packets > bulk { self.now } else { *sent_at };
-            }
-            self.switch(&mut cost);
-            ended = ended.or((arrived == messages).then_some(self.now));
+            arrived += (0..ranks)
+                .map(|rank| self.turn(Rank(rank as u32), began, &message, &mut cost))
+                .sum::<usize>();
+            self.carry();
+            times = [(0, messages / 2), (1, messages)]
+                .map(|(at, all)| times[at].or((arrived >= all).then_some(self.now)));
         }
-        sent_at.sort();
-        [cost.queue_s, cost.over] = [cost.queue_s, cost.over].map(|it| it.map(|sum| sum / (messages * message_bytes) as f64));
-        cost.floors = [sent_at[sent_at.len() / 2], ended.unwrap()].map(|at| (at - began).div_duration_f64(floor));
-        (cost.frames, cost.packets) = (cost.frames.map(|it| it / messages as f64), cost.packets / messages as f64);
-        cost
+        assert_eq!(arrived, messages);
+        for channels in &self.channels {
+            assert_eq!((channels.throttle.receipts.awaited, channels.traffic().resends), (0, 0));
+            assert!(channels.peers.values().all(|peer| peer.backlog.in_flight == 0));
+        }
+        Cost {
+            floors: times.map(|at| (at.unwrap() - began).div_duration_f64(floor)),
+            frames: cost.frames.map(|it| it / messages as f64),
+            packets: cost.packets / messages as f64,
+        }
     }
 
     /// Gives the number of messages that have come.
-    fn turn(&mut self, rank: usize, message: &Bytes, cost: &mut Cost) -> usize {
-        let (now, host, mut arrived) = (self.now, rank / self.shape.ranks, 0);
-        let (channels, gateway) = (&mut self.channels[rank], &mut self.gateways[rank]);
+    fn turn(&mut self, rank: Rank, began: Time, message: &Bytes, cost: &mut Cost) -> usize {
+        let (now, mut arrived) = (self.now, 0);
+        let (channels, gateway) = (&mut self.channels[rank.index()], &mut self.gateways[rank.index()]);
         if now < gateway.absent[1] {
             return 0;
         }
         channels.resume(now, gateway.absent[1] - gateway.absent[0]);
-        gateway.absent = [now, now + (self.shape.absence)(host, now)];
-        while let Some((_, from, frame)) = gateway.inbox.pop_front_if(|(at, ..)| *at <= now) {
+        gateway.absent = [now, now + (self.absence)(host(rank), now - began)];
+        // A receipt wakes nobody.
+        if !gateway.inbox.is_empty() || channels.wake_at().is_some_and(|at| at <= now) {
+            gateway.receipts.drain(..).for_each(|(to, number)| channels.take_receipt(to, number));
+        } else if gateway.unanswered > 0 || !gateway.ready.is_empty() || gateway.unasked.is_empty() {
+            return 0;
+        }
+        for (from, frame) in gateway.inbox.drain(..) {
             match channels.receive(now, from, frame) {
                 Some((_, it)) if it == ASK => channels.send(now, from, Lane::Unhurried, GO.into()),
                 Some((_, it)) if it == GO => {
                     gateway.unanswered -= 1;
-                    gateway.ready.extend(std::iter::repeat_n(from, self.shape.in_a_row));
+                    gateway.ready.push_back(from);
                 }
-                other => arrived += usize::from(other.is_some_and(|(_, it)| it.len() == message.len())),
+                other => arrived += usize::from(other.is_some_and(|(_, it)| it == message)),
             }
         }
-        while channels.room_bytes() > 0
-            && let Some(at) = gateway.ready.iter().position(|&to| knob("PEER", 1.0) == 0.0 || channels.has_room_for(to))
-        {
-            channels.send(now, gateway.ready.remove(at).unwrap(), Lane::Bulk, message.clone());
+        channels.tick(now);
+        while let Some(to) = gateway.ready.pop_front_if(|_| channels.room_bytes() > 0) {
+            channels.send(now, to, Lane::Bulk, message.clone());
         }
-        while gateway.unanswered + gateway.ready.len().div_ceil(self.shape.in_a_row) < TURNS_AHEAD
-            && let Some(to) = gateway.unasked.pop_front()
+        while let Some(to) =
+            gateway.unasked.pop_front_if(|_| gateway.unanswered + gateway.ready.len() < TURNS_AHEAD)
         {
             gateway.unanswered += 1;
             channels.send(now, to, Lane::Unhurried, ASK.into());
         }
         channels.tick(now);
-        while let Some(Output::Send(to, frame, _)) = channels.poll() {
-            let kind = Header::of(&frame).unwrap().kind;
-            cost.frames[kind as usize] += 1.0;
-            cost.packets += if kind == Kind::Bulk { frame.bytes().div_ceil(PACKET_BYTES) as f64 } else { 0.0 };
-            let begins_at = self.free_at[host][0].max(now);
-            cost.note(0, begins_at - now, frame.bytes());
-            self.free_at[host][0] = begins_at + Duration::from_secs_f64(frame.bytes() as f64 / self.shape.link_bytes_per_s);
-            self.leaving[host].push_back((begins_at, [Rank(rank as u32), to], frame));
+        while let Some(Output::Send(to, frame, urgency)) = channels.poll() {
+            let kind = usize::from(frame.header[4]);
+            cost.frames[kind] += 1.0;
+            cost.packets +=
+                if kind == Kind::Bulk as usize { frame.bytes().div_ceil(PACKET_BYTES) as f64 } else { 0.0 };
+            let free_at = &mut self.free_at[host(rank)][0];
+            let leaves_at = now.max(*free_at);
+            *free_at = leaves_at + Duration::from_secs_f64(frame.bytes() as f64 / LINK_BYTES_PER_S);
+            let receipt = urgency.receipt.filter(|_| self.gives_receipts);
+            self.packets.push((leaves_at, [rank, to], Packet::Leaving(frame, receipt)));
         }
         arrived
     }
 
-    /// Puts the frames that begin to leave their hosts in the queues of their receivers.
-    fn switch(&mut self, cost: &mut Cost) {
-        self.landing.retain_mut(|(at, stage, from, to, number)| {
-            if *at > self.now { return true; }
-            *stage += 1;
-            match *stage {
-                1 => *at = self.free_at[to.index() / self.shape.ranks][0],
-                2 => *at = self.now.max(self.free_at[from.index() / self.shape.ranks][1]) + Duration::from_millis(mix(at.as_micros() as u64) % (4 * self.shape.ranks as u64).min(16)),
-                _ => self.channels[from.index()].take_receipt(*to, *number),
-            }
-            *stage < 3
-        });
-        for leaving in &mut self.leaving {
-            while let Some((at, [from, to], frame)) = leaving.pop_front_if(|(at, ..)| *at <= self.now) {
-                let free_at = &mut self.free_at[to.index() / self.shape.ranks][1];
-                cost.note(1, free_at.saturating_sub(at), frame.bytes());
-                *free_at = at.max(*free_at) + Duration::from_secs_f64(frame.bytes() as f64 / self.shape.link_bytes_per_s);
-                let header = Header::of(&frame).unwrap();
-                if header.kind == Kind::Bulk { self.landing.push((*free_at, 0, from, to, header.number)); }
-                self.gateways[to.index()].inbox.push_back((*free_at, from, frame));
-            }
+    /// Takes each packet whose time has come to its next stage.
+    fn carry(&mut self) {
+        let now = self.now;
+        for (at, [from, to], packet) in Vec::from_iter(self.packets.extract_if(.., |(at, ..)| *at <= now)) {
+            let next = match packet {
+                Packet::Leaving(frame, receipt) => {
+                    let free_at = &mut self.free_at[host(to)][1];
+                    *free_at =
+                        at.max(*free_at) + Duration::from_secs_f64(frame.bytes() as f64 / LINK_BYTES_PER_S);
+                    Some((*free_at, Packet::Arriving(frame, receipt)))
+                }
+                Packet::Arriving(frame, receipt) => {
+                    self.gateways[to.index()].inbox.push((from, frame));
+                    receipt.map(|it| (self.free_at[host(to)][0], Packet::ReceiptLeaving(it)))
+                }
+                Packet::ReceiptLeaving(it) => {
+                    Some((self.free_at[host(from)][1], Packet::ReceiptArriving(it)))
+                }
+                Packet::ReceiptArriving(it) => {
+                    self.gateways[from.index()].receipts.push((to, it));
+                    None
+                }
+            };
+            self.packets.extend(next.map(|(at, packet)| (at, [from, to], packet)));
         }
+    }
+
+    /// One whose ranks have measured their own links.
+    fn after_a_step() -> Rotation {
+        let mut rotation = Rotation::new();
+        rotation.step();
+        rotation
     }
 }
 
-/// Every host is often away for a few milliseconds, and now and then for longer.
-fn busy(host: usize, now: Time) -> Duration {
-    let draw = mix((host as u64) << 32 | now.as_micros() as u64);
-    Duration::from_micros(match draw % 1000 { 0 => 60_000, 1..100 => draw >> 32 & 8191, _ => 0 })
+#[test]
+fn a_long_message_on_a_cold_connection_costs_its_packets_and_one_acknowledgement_and_its_ask_and_go_none() {
+    let cost = Rotation::after_a_step().step();
+    let [control, bulk, acks, probes, _] = cost.frames;
+    assert!(control == 2.0 && bulk > 2.0 && acks <= 1.02 && probes == 0.0, "{cost:?}");
+    assert!(cost.packets < MESSAGE_BYTES.div_ceil(PACKET_BYTES) as f64 + 0.1, "{cost:?}");
+    assert!(cost.floors[1] < 1.4, "{cost:?}");
 }
 
 #[test]
-#[ignore]
-fn explore() {
-    let two = Shape { hosts: 161, ranks: 2, link_bytes_per_s: 31.25e6, message_bytes: 850_000, in_a_row: 1, absence: busy };
-    let eight = Shape { hosts: 65, ranks: 8, link_bytes_per_s: 62.5e6, message_bytes: 1_000_000, in_a_row: 4, absence: busy };
-    let starved = Shape { absence: |host, now| if host % 32 == 5 { Duration::from_millis(if now.as_millis() % 50 < 15 { 0 } else { 35 }) } else if host == 9 && now.as_millis() % 2500 < 100 { Duration::from_millis(500) } else { busy(host, now) }, ..two };
-    let all = [two, eight, starved].map(|shape| std::thread::spawn(move || { let mut it = Rotation::new(shape); [it.step(), it.step()] }));
-    for cost in all.into_iter().flat_map(|it| it.join().unwrap()) {
-        println!("floors {:.3?} frames {:.2?} packets {:.1} queues {:.3?} over {:.2?}", cost.floors, cost.frames, cost.packets, cost.queue_s, cost.over);
+fn senders_go_on_to_the_next_peers_while_some_are_paused() {
+    let mut rotation = Rotation::after_a_step();
+    // They have just said "go".
+    rotation.absence = |host, now| match (host % 8, now.as_millis()) {
+        (0 | 1, 20..40) => Duration::from_secs(1),
+        _ => busy(host, now),
+    };
+    let cost = rotation.step();
+    assert!(cost.floors[0] < 1.0, "{cost:?}");
+}
+
+#[test]
+fn long_messages_arrive_once_even_if_no_receipt_ever_comes() {
+    Rotation { gives_receipts: false, ..Rotation::new() }.step();
+}
+
+#[test]
+fn fragments_that_a_host_has_given_receipts_for_and_then_lost_are_sent_again() {
+    let Rotation { mut channels, mut now, .. } = Rotation::after_a_step();
+    let (sender, to, mut receipts) = (&mut channels[0], Rank(4), 0);
+    sender.send(now, to, Lane::Bulk, vec![9; 2 * MESSAGE_BYTES].into());
+    for _ in 0..400 {
+        now += TICK;
+        sender.tick(now);
+        while let Some(Output::Send(_, _, urgency)) = sender.poll() {
+            sender.take_receipt(to, urgency.receipt.unwrap());
+            receipts += 1;
+        }
+    }
+    assert!(receipts > 1 && sender.peers[&to].backlog.held.is_empty());
+    sender.link_lost(now, to, false);
+    let mut ranks = Ranks { now, got: vec![Vec::new(); channels.len()], channels };
+    ranks.run(Duration::from_millis(100), |_, _| 1);
+    assert_eq!((&ranks.got[to.index()][..], ranks.channels[0].traffic().resends), (&[9][..], receipts));
+}
+
+#[test]
+fn an_unhurried_message_is_acknowledged_late_without_a_probe_unless_another_follows_it() {
+    let ms = Duration::from_millis;
+    for (lanes, is_prompt) in [(&[Lane::Unhurried][..], false), (&[Lane::Unhurried, Lane::Control], true)] {
+        let (mut ranks, mut frames) = (Ranks::on(&[0, 1]), 0);
+        lanes.iter().for_each(|&lane| ranks.channels[0].send(ranks.now, Rank(1), lane, vec![1].into()));
+        assert_eq!(ranks.channels[0].unanswered_since(Rank(1)).is_some(), is_prompt);
+        let counts = [100, 350, 2000].map(|time| {
+            ranks.run(ms(time), |_, _| {
+                frames += 1;
+                1
+            });
+            assert_eq!(ranks.channels[0].health(ranks.now, Rank(1)), Health::Well);
+            frames - lanes.len()
+        });
+        assert_eq!(counts, [usize::from(is_prompt), usize::from(is_prompt), 1]);
+    }
+}
+
+#[test]
+fn an_unhurried_message_that_is_lost_is_sent_again_and_a_peer_that_never_takes_it_is_suspected() {
+    for (lost_for, got, suspects) in [(TIMEOUT / 100, 1, 0), (TIMEOUT * 2, 0, 1)] {
+        let mut ranks = Ranks::on(&[0, 1]);
+        ranks.channels[0].send(ranks.now, Rank(1), Lane::Unhurried, vec![1].into());
+        ranks.run(lost_for.min(TIMEOUT * 111 / 100), |_, _| 0);
+        ranks.run(TIMEOUT / 10 * got, |_, _| 1);
+        assert_eq!((ranks.got[1].len(), ranks.channels[0].suspects().len()), (got as usize, suspects));
     }
 }

@@ -83,7 +83,7 @@ pub(crate) struct Outbox {
     address: Vec<u8>,
     pub buffers: Buffers,
     /// Messages that need not wait for room on a link, and those for this rank itself.
-    prompt: VecDeque<(Rank, Bytes)>,
+    prompt: VecDeque<(Rank, Lane, Bytes)>,
     pub own: VecDeque<Bytes>,
     streams: BTreeMap<(Rank, Kind), Stream>,
     /// By queue: the streams whose first message can leave.
@@ -176,16 +176,23 @@ impl Outbox {
 
     /// Sends a message that is small, or stays within the host.
     pub fn send_now(&mut self, to: Rank, bytes: Vec<u8>) {
+        self.send_by(to, Lane::Control, bytes);
+    }
+
+    fn send_by(&mut self, to: Rank, lane: Lane, bytes: Vec<u8>) {
         let bytes = Bytes::from(bytes);
         if to == self.me {
             self.own.push_back(bytes.slice(self.address.len()..))
         } else {
-            self.prompt.push_back((to, bytes))
+            self.prompt.push_back((to, lane, bytes))
         }
     }
 
     pub fn tell(&mut self, to: Rank, message: &Message) {
-        self.send_now(to, self.begin(message));
+        // A "go" answers an ask, and the entries answer that.
+        let lane =
+            if matches!(message, Message::Ask(_) | Message::Go) { Lane::Unhurried } else { Lane::Control };
+        self.send_by(to, lane, self.begin(message));
     }
 
     /// The most that a message of entries may cost, if it is admitted. A turn may have two, so that the first can be merged and
@@ -409,8 +416,8 @@ impl Outbox {
         self.link.is_full = room_bytes == 0;
         let open_queues = if self.link.is_full { 1 } else { self.ready.len() };
         loop {
-            if let Some((to, bytes)) = self.prompt.pop_front() {
-                return Some((to, Lane::Control, bytes));
+            if let Some(next) = self.prompt.pop_front() {
+                return Some(next);
             }
             // On a slow link a message may wait for long, and credit that waited with it would stop the other rank's link too.
             let can_ride = self.link.is_fast && self.ready[..open_queues].iter().any(|it| !it.is_empty());

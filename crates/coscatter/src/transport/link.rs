@@ -376,7 +376,8 @@ impl Link {
         context.watch(descriptor, self.source, interest)?;
         let (reader, since) = (Box::new(Reader::new()), context.now);
         let packet_bytes = transport.packet_bytes();
-        self.state = State::Open(Open { transport, reader, pool, packet_bytes, since, welcomed, broken: false });
+        self.state =
+            State::Open(Open { transport, reader, pool, packet_bytes, since, welcomed, broken: false });
         (self.crossed, self.is_wanted) = (None, false);
         Ok(())
     }

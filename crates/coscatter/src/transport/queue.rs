@@ -91,3 +91,16 @@ impl Queue {
         }
     }
 }
+
+#[test]
+fn a_frame_has_its_receipt_only_when_its_last_byte_is_acknowledged() {
+    let (mut queue, length) = (Queue::default(), HEADER_BYTES + 40);
+    for receipt in [Some(5), None, Some(7)] {
+        let frame = Frame { header: [0; HEADER_BYTES], payload: vec![0; 40].into() };
+        queue.push(frame, Urgency { urgent: false, expendable: false, receipt });
+    }
+    [length / 2, 2 * length, length / 2].into_iter().for_each(|written| queue.advance(written));
+    let receipts =
+        [2 * length + 1, 2 * length, 1, 0].map(|it| Vec::from_iter(queue.take_receipts(it as u64)));
+    assert_eq!(receipts, [vec![], vec![5], vec![], vec![7]]);
+}

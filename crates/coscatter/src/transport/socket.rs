@@ -21,7 +21,8 @@ pub(super) const USUAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a socket may hold unsent. The rest waits in its link's queue, where control overtakes it.
 const UNSENT_BYTES: libc::c_int = 256 << 10;
 /// What a new connection can take in. The kernel's usual 64 KiB are a single long packet, and TCP would then send halves.
-const FIRST_WINDOW_BYTES: usize = 1 << 20;
+/// If its scale of 1,024 is lost, a wider window would no longer count as [tiny](Socket::has_tiny_window).
+const FIRST_WINDOW_BYTES: usize = 500_000;
 /// TCP's default segment. Even the least receive buffer offers a new connection more.
 const LEAST_WINDOW_BYTES: u32 = 536;
 /// Since Linux 6.15. `libc` lacks the name.
@@ -70,7 +71,7 @@ impl Socket {
         sockopt::set_tcp_nodelay(&socket, true)?;
         socket.wish(libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         socket.avoid_bbr();
-        if coscatter_channel::knob("RCVBUF", 1.0) > 0.0 { socket.widen_first_window(); }
+        socket.widen_first_window();
         Ok(socket)
     }
 
@@ -84,7 +85,10 @@ impl Socket {
 
     /// The poll reports the socket only once it holds so many bytes, has little room left, or has ended.
     pub fn await_bytes(&self, bytes: usize) {
-        self.set_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes.try_into().unwrap_or(libc::c_int::MAX));
+        let bytes = bytes.try_into().unwrap_or(libc::c_int::MAX);
+        if let Err(error) = self.set_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes) {
+            tracing::info!("doing without SO_RCVLOWAT = {bytes}: {error}");
+        }
     }
 
     /// Zero if the kernel does not say.

@@ -3,7 +3,6 @@
 use super::Transport;
 use crate::transport::socket::{Socket, if_ready};
 use coscatter_channel::Payload;
-use coscatter_channel::knob;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -37,7 +36,7 @@ impl Stream {
     pub fn new(socket: Socket) -> Stream {
         socket.stop_keepalives();
         Stream {
-            most_awaited_bytes: socket.receive_buffer_bytes() / 4,
+            most_awaited_bytes: socket.receive_buffer_bytes() / 3,
             socket,
             readable: true,
             writable: true,
@@ -87,7 +86,7 @@ impl Transport for Stream {
         // A short read has emptied the socket. Asking again would double the calls for a small frame.
         self.readable = count == limit || (self.ending && count > 0);
         self.reminders = 2;
-        if knob("REMIND", 1.0) > 0.0 { self.remind(); }
+        self.remind();
         Ok(count)
     }
 
@@ -95,7 +94,7 @@ impl Transport for Stream {
         let count = if_ready(self.socket.send(parts, &[]))?;
         self.writable = count.is_some();
         self.written += count.unwrap_or(0) as u64;
-        if knob("REMIND", 1.0) > 0.0 { self.remind(); }
+        self.remind();
         Ok(count.unwrap_or(0))
     }
 
@@ -109,7 +108,7 @@ impl Transport for Stream {
 
     fn await_bytes(&mut self, bytes: usize) {
         let bytes = bytes.min(self.most_awaited_bytes);
-        let bytes = if bytes < LEAST_AWAITED_BYTES || knob("LOWAT", 1.0) == 0.0 { 1 } else { bytes };
+        let bytes = if bytes < LEAST_AWAITED_BYTES { 1 } else { bytes };
         if std::mem::replace(&mut self.awaited_bytes, bytes) != bytes {
             self.socket.await_bytes(bytes);
         }

@@ -6,6 +6,7 @@ mod links;
 mod measure;
 mod networks;
 mod other_users;
+mod packets;
 mod pools;
 mod posts;
 mod rotation;
@@ -111,6 +112,8 @@ struct Peer {
     /// The pools, each with the number of frames that came before it.
     pools: Vec<(Arc<Region>, usize)>,
     posts: Vec<Bytes>,
+    receipts: Vec<u32>,
+    packet_bytes: Option<usize>,
 }
 
 impl Peer {
@@ -136,6 +139,8 @@ impl Peer {
             deaths: Vec::new(),
             pools: Vec::new(),
             posts: Vec::new(),
+            receipts: Vec::new(),
+            packet_bytes: None,
         }
     }
 
@@ -167,7 +172,9 @@ impl Peer {
                 Event::Pool(_, pool) => self.pools.push((pool, self.frames.len())),
                 Event::Died(peer, _) => self.deaths.push(peer.0),
                 Event::Post(message) => self.posts.push(message),
-                Event::PostRefused(_) | Event::PacketBytes(_) => {}
+                Event::Receipt(_, number) => self.receipts.push(number),
+                Event::PacketBytes(bytes) => self.packet_bytes = Some(bytes),
+                Event::PostRefused(_) => {}
                 _ => unreachable!("the network delivers nothing else"),
             }
         }

@@ -21,8 +21,6 @@ fn variable<T: std::str::FromStr<Err: std::fmt::Debug>>(name: &str) -> T {
     std::env::var(name).expect(name).parse().unwrap()
 }
 
-use coscatter_channel::knob;
-fn lane() -> Lane { if knob("LAZY", 1.0) > 0.0 { Lane::Unhurried } else { Lane::Control } }
 struct Gateway {
     peer: Peer,
     channels: Channels,
@@ -54,14 +52,14 @@ impl Gateway {
             match event {
                 Event::Frame(from, frame) => match self.channels.receive(now, from, frame) {
                     Some((from, message)) if message == ASK => {
-                        self.channels.send(now, from, lane(), Bytes::from_static(GO))
+                        self.channels.send(now, from, Lane::Unhurried, Bytes::from_static(GO))
                     }
                     Some((from, message)) if message == GO => self.ready.push_back(from),
                     Some((_, message)) => self.received += usize::from(!message.is_empty()),
                     None => {}
                 },
                 Event::LinkLost { peer, refused } => self.channels.link_lost(now, peer, refused),
-                Event::PacketBytes(bytes) if knob("MSS", 1.0) > 0.0 => self.channels.set_packet_bytes(bytes),
+                Event::PacketBytes(bytes) => self.channels.set_packet_bytes(bytes),
                 Event::Receipt(to, number) => self.channels.take_receipt(to, number),
                 _ => {}
             }
@@ -96,15 +94,12 @@ impl Gateway {
         while sent < expected || self.received < expected {
             let now = self.start.elapsed();
             waiting.extend(self.ready.drain(..).flat_map(|to| std::iter::repeat_n(to, in_a_row)));
-            while self.channels.room_bytes() > 0
-                && let Some(at) = waiting.iter().position(|&to| knob("PEER", 1.0) == 0.0 || self.channels.has_room_for(to))
-                && let Some(to) = waiting.remove(at)
-            {
+            while let Some(to) = waiting.pop_front_if(|_| self.channels.room_bytes() > 0) {
                 self.channels.send(now, to, Lane::Bulk, message.clone());
                 sent += 1;
             }
             while asked < turns.len().min(sent / in_a_row + TURNS_AHEAD) {
-                self.channels.send(now, turns[asked], lane(), Bytes::from_static(ASK));
+                self.channels.send(now, turns[asked], Lane::Unhurried, Bytes::from_static(ASK));
                 asked += 1;
             }
             self.turn(Duration::from_secs(1));
@@ -136,14 +131,14 @@ fn run_rank(rank: u32) {
     it.barrier("linked");
     let (turns, message) = (peers.repeat(variable("LAPS")), Bytes::from(vec![7; variable("BYTES")]));
     for step in 0..variable::<usize>("STEPS") {
-        // A host's first rank speaks for its counters.
         let (before, began) = (counters(), Instant::now());
         it.frames = Default::default();
         it.step(&turns, &message, variable("IN_A_ROW"));
         let seconds = began.elapsed().as_secs_f64();
         it.barrier(&format!("step{step}"));
         let counts = counters().into_iter().zip(before).map(|(after, before)| after - before);
-        let counts = Vec::from_iter(counts.map(|count| if rank % ranks == 0 { count } else { 0 }));
+        // A host's first rank speaks for its counters.
+        let counts = Vec::from_iter(counts.map(|count| if rank.is_multiple_of(ranks) { count } else { 0 }));
         println!("\nrotation {step} {seconds} {:?} {counts:?}", it.frames);
     }
     it.barrier("end");
