@@ -10,6 +10,7 @@ use std::time::Instant;
 
 const TILE_VALUES: u64 = 1 << 15;
 const REPEATS: usize = 9;
+const READS: usize = 1 << 19;
 
 /// The sizes of block, each with the shares of it that are touched.
 const CASES: [(u64, &[f64]); 3] = [
@@ -23,9 +24,9 @@ fn main() {
         return report(len.parse().unwrap(), density.parse().unwrap());
     }
     println!(
-        "| values | touched | first insert | insert | extract | walk | merge | `local` | plain array | MiB | with `local` |"
+        "| values | touched | first insert | insert | extract | walk | merge | read, ns | `local` | plain array | MiB | with `local` |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
     // A process for each row, or the allocator would hide a block in the memory of the last.
     for (len, densities) in CASES {
         for density in densities {
@@ -35,11 +36,11 @@ fn main() {
     }
 }
 
-/// Times are the median in microseconds, of the whole block.
+/// Times are the median in microseconds, of the whole block. That of a read is for one random place.
 fn report(len: u64, density: f64) {
     let (tiles, recycler, mut run) = (tiles(len, density), Recycler::default(), Run::default());
     let (mut mine, mut times, mut mebibytes) =
-        (vec![1.0; len as usize], [const { Vec::new() }; 6], Vec::new());
+        (vec![1.0; len as usize], [const { Vec::new() }; 7], Vec::new());
     let before = resident_mebibytes();
     for _ in 0..REPEATS {
         let mut block = Block::new(Type::F64, len, 0, &recycler);
@@ -54,9 +55,12 @@ fn report(len: u64, density: f64) {
             block.touched(0).map(|(at, value): (u64, f64)| at ^ value.to_bits()).fold(0, u64::wrapping_add)
         });
         timed(&mut times[3], || block.merge_into(Op::Sum, &mut mine));
-        timed(&mut times[4], || block.values::<f64>().unwrap().len());
+        let mut places = Vec::from_iter((0..READS as u64).map(|nth| mix(nth) % len));
+        timed(&mut times[4], || places.chunks_mut(16 << 10).all(|places| block.look_up(places)));
+        *times[4].last_mut().unwrap() *= 1e3 / READS as f64;
+        timed(&mut times[5], || block.values::<f64>().unwrap().len());
         mebibytes.push(resident_mebibytes() - before);
-        timed(&mut times[5], || fill_and_scatter(&tiles, &mut mine));
+        timed(&mut times[6], || fill_and_scatter(&tiles, &mut mine));
     }
     let (touched, first) = (tiles.iter().map(|(_, run)| run.entries()).sum::<usize>(), times[0][0]);
     times.iter_mut().for_each(|times| times.sort_by(f64::total_cmp));

@@ -259,6 +259,10 @@ fn values_with_places_survive_a_piece_and_are_found_in_every_way() {
             assert_eq!([block.raw(at), block.raw(at + 1)], [Some(value), Some(0)]);
             assert_eq!(block.untouched_until(at - 9), at);
         }
+        let mut found = Vec::from_iter(expected.iter().flat_map(|&(at, _)| [at - 1, at, at + 1]));
+        assert!(
+            block.look_up(&mut found) && found.into_iter().eq(expected.iter().flat_map(|it| [0, it.1, 0]))
+        );
         if gap == 300 {
             let mut merged = vec![0u64; 9 + width as usize];
             block.merge_into(Op::Sum, &mut merged);

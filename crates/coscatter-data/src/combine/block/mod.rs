@@ -14,6 +14,7 @@
 
 mod copy;
 mod dense;
+mod lookup;
 mod merge;
 mod moving;
 mod packed;
@@ -22,7 +23,7 @@ mod recycler;
 mod view;
 
 pub use copy::LocalCopy;
-pub use read::Lookup;
+pub use lookup::Lookup;
 pub(crate) use recycler::REMEMBERED_ROUNDS;
 pub use recycler::{OpenRound, Recycler};
 
@@ -38,6 +39,7 @@ use dense::Dense;
 use packed::{Address, Packed};
 use recycler::{Outlook, WeakRecycler};
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use view::Marked;
@@ -99,6 +101,7 @@ pub struct Block {
     covered: BTreeMap<u64, u64>,
     /// By the position of their first value.
     spans: BTreeMap<u64, Span>,
+    directory: OnceLock<lookup::Directory>,
     /// The lists of the thin spans.
     slots: Vec<u16>,
     /// Pages with the places and then the values of each span of far ones, and how much of each is used.
@@ -157,6 +160,7 @@ impl Block {
             fill: [fill; 2],
             covered: BTreeMap::new(),
             spans: BTreeMap::new(),
+            directory: OnceLock::new(),
             slots: Vec::new(),
             far: Vec::new(),
             far_values: 0,

@@ -42,6 +42,7 @@ impl Block {
     /// It holds so many `values`.
     pub(super) fn add_span(&mut self, start: u64, span: Span, values: usize) {
         self.held_values += values;
+        self.directory.take();
         self.spans.insert(start, span);
         self.moving.iter_mut().for_each(|moving| moving.add(start, span));
     }

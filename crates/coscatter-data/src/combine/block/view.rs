@@ -57,7 +57,7 @@ impl<'a, T: Element> Marked<'a, T> {
 }
 
 /// Where the values of a thin span lie in it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Slots<'a>(&'a [u16], Option<&'a [u64]>);
 
 impl Slots<'_> {
@@ -105,7 +105,7 @@ impl<'a, T: Element> ThinValues<'a, T> {
     }
 
     #[inline(always)]
-    fn find(&self, nth: usize) -> &'a T {
+    pub fn find(&self, nth: usize) -> &'a T {
         match self.0 {
             Place::Packed(values) => &values[nth],
             Place::Dense { dense, start, slots } => {
