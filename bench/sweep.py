@@ -2,12 +2,13 @@
 """Looks for cliffs: varies one thing at a time by factors of two, and plots the time and bytes for each value.
 
     bench/sweep.py                                    # all of it, into out/sweep
-    bench/sweep.py --axes repeats --calls read gather
+    bench/sweep.py --axes repeats --calls read gather --mbit 400
 
 It needs root, 16 GB, and the `coscatter` command and Python package. Jobs are bare, and run on the testbed.
 The time is the slowest rank's, for each of its values. The bytes are the busiest link's, for each value of a host.
 A point is a cliff if either is over twice or under half the last point's, by a quarter more than its floor has moved.
 The floor of the time is the memory that a rank must read and write, and that of the bytes its host's distinct cells.
+Bytes are judged only on throttled links, since hosts do not merge for fast ones.
 It exits with 1 if it has found one.
 """
 
@@ -143,7 +144,8 @@ def sweep(call: str, axis: str, mbit: int) -> list[Point]:
         points.append(Point(x, costs, load.floors(call)))
     for last, point in pairwise(points):
         point.is_cliff = tuple(
-            jumps((last.costs[nth], point.costs[nth]), (last.floors[nth], point.floors[nth]))
+            (nth == 0 or mbit > 0)
+            and jumps((last.costs[nth], point.costs[nth]), (last.floors[nth], point.floors[nth]))
             for nth in (0, 1)
         )
     for point in points:
