@@ -359,11 +359,13 @@ impl JobConfig {
     /// A block counts 8 bytes a value. Beside the kept ones there are: one being made or recycled, two for
     /// accumulators, and three for results on their way from and to other mergers and the disk.
     /// Each primary adds its copy, in transit and once more when it is read.
+    /// Batches, chunks and reads each hold a whole cell, and the shares have room for that only up to 1,024 components.
     pub fn memory_bound_bytes(&self, layout: &Layout, primaries: usize) -> u64 {
+        let cell_bytes = 128 * u64::from(layout.components().saturating_sub(1024));
         let block_bytes = layout.largest_block().saturating_mul(8 * u64::from(layout.components()));
         let copies = if self.durability == Durability::Stored { 2 * primaries as u64 } else { 0 };
         let blocks = block_bytes.saturating_mul(u64::from(self.keep) + 6 + copies);
-        self.budget_bytes.saturating_add(JobConfig::CODE_BYTES).saturating_add(blocks)
+        self.budget_bytes.saturating_add(JobConfig::CODE_BYTES + cell_bytes).saturating_add(blocks)
     }
 }
 
