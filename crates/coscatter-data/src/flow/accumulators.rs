@@ -9,7 +9,7 @@
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES, own_slot_bytes};
 use super::context::{Context, QUANTUM};
 use super::error::ExchangeError;
-use crate::combine::{Accumulator, NEW_SLOT_BYTES, REMEMBERED_ROUNDS, Run};
+use crate::combine::{Accumulator, NEW_SLOT_BYTES, REMEMBERED_ROUNDS, Run, WIDEST_SLOT_BYTES};
 use crate::plan::FEWEST_SLOTS;
 use coscatter_base::{Bug, JobConfig, Op, Policy, Type};
 use coscatter_os::Allowance;
@@ -22,11 +22,20 @@ const CUT_TABLES: usize = 4;
 pub(crate) enum Use {
     /// Before the merger, where it can stop at any time.
     Combining,
-    /// Holds any sum.
+    /// Combines a part of a tile, and holds any sum.
+    Part,
+    /// Holds any sum of the plan's values.
     Merging,
     /// Takes a rank's own writes, in any sweep. It can grow only once it lies in the merger's band.
     /// Whoever takes it must [`zero`](Accumulator::zero) it.
     Own,
+}
+
+impl Use {
+    /// Whether its room lies beside a merger's.
+    fn is_for_combining(self) -> bool {
+        matches!(self, Use::Combining | Use::Part)
+    }
 }
 
 /// Tables of one kind can stand in for each other. The number is that of their slots.
@@ -66,7 +75,7 @@ pub(crate) struct Accumulators {
     spare: BTreeMap<Kind, Spares>,
     spare_bytes: usize,
     /// By [`Use`].
-    used_slots: [usize; 3],
+    used_slots: [usize; 4],
     /// Whether a merger's table has been seen with planes in this round.
     has_grown: bool,
     round: usize,
@@ -96,7 +105,7 @@ impl Accumulators {
         let room =
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 3], false);
+        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 4], false);
         let bytes = room.saturating_add(job_config.spare_bytes() as u64);
         self.rooms[self.round % REMEMBERED_ROUNDS] = Room { bytes, ..Room::default() };
     }
@@ -185,15 +194,17 @@ impl Accumulators {
         spares.last_round = round;
         let spare = spares.tables.pop().inspect(|table| self.spare_bytes -= table.bytes());
         self.shed(context);
-        let mut table = match spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
+        let mut table = match spare.filter(|table| usage.is_for_combining() || !is_too_wide(context, table)) {
             Some(table) => table,
             None => new_table(context, (slots, usage, context.spec.op, context.spec.ty))?,
         };
         debug_assert!(
-            usage == Use::Combining || !is_too_wide(context, &table),
+            usage.is_for_combining() || !is_too_wide(context, &table),
             "the budget has room for a new table"
         );
-        self.notice_growth(context, &table);
+        if usage != Use::Part {
+            self.notice_growth(context, &table);
+        }
         table.confine(&context.budget.places);
         if let Some(scale) = context.budget.scale.filter(|_| usage == Use::Merging) {
             table.pin(scale);
@@ -250,7 +261,7 @@ impl Accumulators {
     }
 
     fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
-        let ([combining, merging, own], listed) =
+        let ([combining, parts, merging, own], listed) =
             (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
         let merging = merging + own;
@@ -258,7 +269,8 @@ impl Accumulators {
             if self.has_grown { merging } else { merging.min(2 * context.routes.tiling.slots() as u64) };
         let merging_bytes =
             growing * slot_bytes + (merging - growing) * slot_bytes.min(NEW_SLOT_BYTES as u64);
-        let tables = combining * COMBINING_SLOT_BYTES as u64 + merging_bytes;
+        let tables =
+            combining * COMBINING_SLOT_BYTES as u64 + parts * WIDEST_SLOT_BYTES as u64 + merging_bytes;
         let lists = context.band_slots().saturating_mul(listed).saturating_add(context.budget.rare_bytes);
         let bytes = (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(lists);
         self.rooms.iter().any(|room| bytes <= room.left_to(context).saturating_add(self.ceded_bytes as u64))
@@ -273,7 +285,7 @@ impl Accumulators {
 
     /// Frees all spares but those for combining, which have a share of their own.
     pub fn free_mergers_spares(&mut self) {
-        for (_, spares) in self.spare.iter_mut().filter(|(kind, _)| kind.1 != Use::Combining) {
+        for (_, spares) in self.spare.iter_mut().filter(|(kind, _)| !kind.1.is_for_combining()) {
             self.spare_bytes -= spares.tables.drain(..).map(|table| table.bytes()).sum::<usize>();
             spares.lacking = 0;
         }

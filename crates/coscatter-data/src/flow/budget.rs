@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
 pub(crate) const COMBINING_SLOT_BYTES: usize = 96;
+/// A tile whose sums need more is combined in at least so many parts, in a table that holds any sum.
+pub(crate) const PARTS_A_TILE: usize = 16;
 /// What a merger's list of entries may take for a slot, beside its table.
 pub(crate) const LISTED_SLOT_BYTES: usize = 2;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
@@ -21,9 +23,9 @@ pub(crate) struct Budget {
     pub band: u32,
     /// How many sweeps a host sends to another in one turn.
     pub lap: u32,
-    /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
+    /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that left the source room only for parts of tiles.
     pub aggregates_wide_sums: bool,
-    pub source_has_no_table: bool,
+    pub source_has_only_parts: bool,
     /// The most that a slot of a merger's table takes in this round.
     pub slot_bytes: u64,
     /// The binary places that such a table has room for. It lists the few terms that lie beyond them.
@@ -143,7 +145,7 @@ impl Budget {
             band: 1,
             lap: 1,
             aggregates_wide_sums: false,
-            source_has_no_table: false,
+            source_has_only_parts: false,
             slot_bytes,
             places: 0..Exponents::WIDEST_SPAN,
             scale: None,
@@ -170,11 +172,15 @@ impl Budget {
         // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
         let sweep_bytes = tiling.sweep_values().saturating_mul(slot_bytes);
-        let source_has_no_table = wider > 0 && sweep_bytes.saturating_add(wider) > bytes;
-        let freed = if source_has_no_table { tiling.slots() * COMBINING_SLOT_BYTES } else { 0 };
+        let source_has_only_parts = wider > 0 && sweep_bytes.saturating_add(wider) > bytes;
+        let freed = if source_has_only_parts {
+            tiling.slots() * (COMBINING_SLOT_BYTES - combine::WIDEST_SLOT_BYTES / PARTS_A_TILE)
+        } else {
+            0
+        };
         let for_all = Budget {
             aggregates_wide_sums: wider > 0,
-            source_has_no_table,
+            source_has_only_parts,
             slot_bytes,
             places: exponents.first_place()..exponents.first_place() + exponents.span(),
             ..Budget::unplanned(spec)
@@ -227,7 +233,7 @@ impl Budget {
         let (Some(left), Some(scale)) = (left, Scale::for_all(&usual.fields)) else { return Ok(None) };
         let pinned = Budget {
             aggregates_wide_sums: false,
-            source_has_no_table: false,
+            source_has_only_parts: false,
             slot_bytes,
             scale: Some(scale),
             rare_bytes: rare_bytes + twice,

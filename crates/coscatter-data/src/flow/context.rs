@@ -3,8 +3,8 @@
 use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use super::units;
-use crate::combine::Entry;
-use crate::plan::{Bucket, LinkSpeed, Plan, Routes};
+use crate::combine::{Entry, MOST_WORDS};
+use crate::plan::{Bucket, FEWEST_SLOTS, LinkSpeed, Plan, Routes};
 use coscatter_base::{
     Durability, Host, JobConfig, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
 };
@@ -190,6 +190,12 @@ impl Context {
     /// The slots that a merger can have open.
     pub fn band_slots(&self) -> u64 {
         (u64::from(self.budget.band).saturating_mul(self.routes.sweep_slots())).min(self.routes.whole_slots())
+    }
+
+    /// The slots of a tile's part, whose sums fit the source's scratch space however wide they are.
+    pub fn part_slots(&self) -> usize {
+        let fitting = 1 << (self.settings.job_config.scratch_entries() / MOST_WORDS).ilog2();
+        (self.routes.tiling.slots() / budget::PARTS_A_TILE).min(fitting).max(FEWEST_SLOTS as usize)
     }
 
     /// The room that spare tables have beside a merger's: their own, and that of the tables for combining.

@@ -13,6 +13,8 @@ const MOST_CELLS_OF_RANK: usize = 4096;
 const MOST_CELLS_OF_HOST: usize = 65_536;
 /// A rank combines any tile that has more than this many writes for each of its cells.
 const MOST_UNCOMBINED: u8 = 3;
+/// Further writes to a cell make its exact sum no longer.
+const MOST_COUNTED: u8 = crate::combine::MOST_WORDS as u8;
 /// At this level a sample stands for more writes than any rank can hold.
 const TOP_LEVEL: u8 = 48;
 /// No cell has this index, since a layout's cells are counted in 64 bits.
@@ -50,6 +52,9 @@ pub(super) struct Tally {
     pub writers: u16,
     /// About how many entries they hand to their aggregator.
     pub handed: u16,
+    /// One rank's writes beyond those, until it is known [how long its sums are](Sample::spread_over).
+    #[serde(skip)]
+    pub further: u16,
 }
 
 /// Takes one rank's sample.
@@ -60,7 +65,7 @@ pub struct Sampler {
     level: u8,
     /// The kept cells, by open addressing. At most half full.
     table: Vec<u64>,
-    /// The writes to each cell of the table, up to [`MOST_UNCOMBINED`].
+    /// The writes to each cell of the table, up to [`MOST_COUNTED`].
     writes: Vec<u8>,
     kept: usize,
 }
@@ -90,20 +95,20 @@ impl Sampler {
             let bit = |(at, &hash): (usize, &u32)| u32::from(hash <= most) << at;
             let mut survivors = hashes.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
             while survivors != 0 {
-                self.keep(cells[survivors.trailing_zeros() as usize].into());
+                self.keep(cells[survivors.trailing_zeros() as usize].into(), 1);
                 survivors &= survivors - 1;
             }
         }
-        rest.iter().for_each(|&cell| self.keep(cell.into()));
+        rest.iter().for_each(|&cell| self.keep(cell.into(), 1));
     }
 
     #[inline(never)]
-    fn keep(&mut self, cell: u64) {
+    fn keep(&mut self, cell: u64, writes: u8) {
         if !survives(hash(cell, self.salt), self.level) {
             return;
         }
         if self.kept < self.table.len() / 2 {
-            self.insert(cell, 1);
+            self.insert(cell, writes);
         }
         while self.kept >= self.table.len() / 2 && self.level < TOP_LEVEL {
             self.level += 1;
@@ -130,7 +135,7 @@ impl Sampler {
             (self.table[at], self.writes[at]) = (cell, 0);
             self.kept += 1;
         }
-        self.writes[at] = (self.writes[at] + writes).min(MOST_UNCOMBINED);
+        self.writes[at] = (self.writes[at] + writes).min(MOST_COUNTED);
     }
 
     /// One that has seen the cells of both, which share a hash. A cell that both have keeps the writes of one.
@@ -138,7 +143,7 @@ impl Sampler {
         let (mut coarser, finer) = if self.level >= other.level { (self, other) } else { (other, self) };
         for (cell, writes) in finer.survivors() {
             if coarser.table[coarser.place(cell)] != cell {
-                (0..writes).for_each(|_| coarser.keep(cell));
+                coarser.keep(cell, writes);
             }
         }
         coarser
@@ -159,7 +164,10 @@ impl Sampler {
     pub fn finish(self) -> Sample {
         let mut cells = self.survivors();
         cells.sort_unstable_by_key(|&(cell, _)| cell);
-        let tally = |(cell, writes): (u64, u8)| (cell, Tally { writers: 1, handed: writes.into() });
+        let tally = |(cell, writes): (u64, u8)| {
+            let handed = writes.min(MOST_UNCOMBINED);
+            (cell, Tally { writers: 1, handed: handed.into(), further: (writes - handed).into() })
+        };
         Sample::new(self.salt, self.level, cells.into_iter().map(tally))
     }
 }
@@ -180,6 +188,16 @@ impl Sample {
         let mut last = 0;
         let gaps = sorted.map(|(cell, tally)| (cell - std::mem::replace(&mut last, cell), tally));
         Sample { salt, level, gaps: gaps.collect(), binades: 0 }
+    }
+
+    /// Says that one rank's writes are summed exactly, and spread over so many binades. A hot cell then makes an entry for each word.
+    pub fn spread_over(&mut self, binades: u16) {
+        let longer =
+            (binades.div_ceil(f64::MANTISSA_DIGITS as u16) + 1).saturating_sub(MOST_UNCOMBINED.into());
+        self.gaps
+            .iter_mut()
+            .for_each(|(_, tally)| tally.handed += std::mem::take(&mut tally.further).min(longer));
+        self.binades = binades;
     }
 
     /// How many cells a host may keep at `level`. The most are worth uniting only if each stands for many.

@@ -193,11 +193,14 @@ impl Weights {
         if hosts == 1 {
             // A lone host has only ranks to balance, so they play the part of hosts. One writer of
             // each cell is taken to be its owner, which keeps spatially local input where it is.
-            return Weights { remote: f64::from(tally.writers.max(1) - 1), home: 1.0, surplus: 0.0 };
+            let writers = f64::from(tally.writers.max(1));
+            // Only a sum of many words weighs more.
+            let each = (f64::from(tally.handed) / writers - 2.0).max(1.0);
+            return Weights { remote: (writers - 1.0) * each, home: each, surplus: 0.0 };
         }
         let handed = f64::from(tally.handed.max(1));
-        // Two terms often fit one word, and more seldom do.
-        let count = ((handed - 1.0) / 2.0).min(remainders.most);
+        // Two terms often fit one word, unless they lie far apart, and more seldom do.
+        let count = ((handed - 1.0) * (1.0 - 0.5 / remainders.most.max(1.0))).min(remainders.most);
         let (on_link, merged) = (1.0 + remainders.on_link * count, 1.0 + count);
         if at_home {
             return Weights { remote: 0.0, home: on_link, surplus: merged - on_link };

@@ -1,6 +1,9 @@
 //! Turns a tile's entries into those of its buckets: combined if its cells repeat, and cut where the plan cuts it.
 //!
 //! Both are done in the tile's own pages, so neither can run out of them.
+//!
+//! A table for combining has room for sums of a few words. A tile whose sums need more is sorted into *parts*, each of which is
+//! combined in a small table that holds any sum.
 
 use super::pool::Pool;
 use crate::combine::{Entry, Run};
@@ -11,6 +14,7 @@ use crate::flow::message::{Extent, Span};
 use crate::plan::{Bucket, Tiling};
 use coscatter_base::Rank;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Combining costs about as much as moving an entry does, so it must leave under a third.
 pub(super) const LEAST_REPEATS: usize = 3;
@@ -23,7 +27,7 @@ pub(super) struct Cutter {
     run: Run,
     entries: Vec<Entry>,
     sorted: Vec<Entry>,
-    /// By slot: the number of its bucket within the tile.
+    /// By slot: the number of its bucket or part within the tile.
     numbers: Vec<u16>,
 }
 
@@ -75,22 +79,52 @@ pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) ->
 }
 
 impl Cutter {
-    /// Combines the first `spans` of a tile, and appends to `out` what each of its `buckets` gets of them.
-    ///
-    /// Says how many: none, if that would not shorten them.
+    /// Appends to `out` what each of a tile's `buckets` gets of its `spans`, combined wherever that shortens them.
     pub fn combine(
         &mut self,
         context: &Context,
         (pool, accumulators): (&mut Pool, &mut Accumulators),
         (buckets, spans): (&[Bucket], &[Span]),
         out: &mut Vec<Span>,
-    ) -> Result<usize, ExchangeError> {
-        if context.budget.source_has_no_table {
-            return Ok(0);
+    ) -> Result<(), ExchangeError> {
+        let (tile, part) = (context.routes.tiling.slots(), context.part_slots());
+        let whole = (Use::Combining, 0..tile);
+        if !context.budget.source_has_only_parts
+            && self.merge(context, (pool, accumulators), whole, (buckets, spans), out)?
+        {
+            return Ok(());
         }
-        let mut table = accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?;
+        let (mut sorted, position) = (Vec::new(), buckets[0].position);
+        let parts = Vec::from_iter((0..tile).step_by(part).map(|first| (position + first as u64, 0)));
+        self.numbers.clear();
+        self.numbers.extend((0..tile).map(|slot| (slot / part) as u16));
+        self.sort(context, pool, &parts, spans, &mut sorted);
+        sorted.sort_by_key(|span| span.position);
+        for spans in sorted.chunk_by_mut(|a, b| a.position == b.position) {
+            let first = (spans[0].position - position) as usize;
+            spans.iter_mut().for_each(|span| span.position = position);
+            let part @ (_, Range { start, end }) = (Use::Part, first..first + part);
+            let repeats = has_many_repeats(pool, spans, end - start);
+            if !(repeats && self.merge(context, (pool, accumulators), part, (buckets, spans), out)?) {
+                self.cut(context, pool, buckets, spans, out);
+            }
+        }
+        Ok(())
+    }
+
+    /// Combines `spans`, which write only to these `slots`, unless their sums outgrow the table, the scratch space or their pages.
+    /// Says whether it did.
+    fn merge(
+        &mut self,
+        context: &Context,
+        (pool, accumulators): (&mut Pool, &mut Accumulators),
+        (usage, slots): (Use, Range<usize>),
+        (buckets, spans): (&[Bucket], &[Span]),
+        out: &mut Vec<Span>,
+    ) -> Result<bool, ExchangeError> {
+        let mut table = accumulators.take(context, slots.len(), usage)?;
         let (mut added, mut count) = (0, 0);
-        while added < spans.len() && !Accumulators::is_crowded(&table) {
+        while added < spans.len() && (usage == Use::Part || !Accumulators::is_crowded(&table)) {
             pool.prefetch(&spans[added + 1..]);
             table.add(pool.entries(spans[added].extent))?;
             (count, added) = (count + spans[added].extent.len as usize, added + 1);
@@ -102,8 +136,14 @@ impl Cutter {
         if self.entries.capacity() < tile {
             self.entries = vec![Entry { slot: u16::MAX, word: 0 }; tile];
         }
-        if table.drain(most, &mut self.run) && self.run.entries() <= most {
-            let (run, mut rest) = (&self.run, Rewriter::new(&spans[..added]));
+        let fits = added == spans.len() && table.drain(most, &mut self.run) && self.run.entries() <= most;
+        if fits {
+            self.run
+                .slots
+                .iter_mut()
+                .chain(&mut self.run.extra_slots)
+                .for_each(|slot| *slot += slots.start as u32);
+            let (run, mut rest) = (&self.run, Rewriter::new(spans));
             let mut parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots, &run.extra_words)];
             let first_slot = |bucket: &Bucket| (bucket.position - buckets[0].position) as u32;
             for (nth, bucket) in buckets.iter().enumerate() {
@@ -120,25 +160,46 @@ impl Cutter {
             rest.release(pool);
         } else {
             table.clear();
-            added = 0;
         }
-        accumulators.put(context, table, Use::Combining, false);
-        Ok(added)
+        accumulators.put(context, table, usage, false);
+        Ok(fits)
     }
 
-    /// A counting sort by bucket. It appends the spans of each to `out`, with slots that count from the bucket's start.
+    /// Appends the spans of each bucket to `out`, with slots that count from the bucket's start.
     pub fn cut(
         &mut self,
         context: &Context,
         pool: &mut Pool,
         buckets: &[Bucket],
+        spans: &[Span],
+        out: &mut Vec<Span>,
+    ) {
+        if buckets.len() == 1 || spans.is_empty() {
+            return out.extend(spans);
+        }
+        self.numbers.clear();
+        for (number, bucket) in buckets.iter().enumerate() {
+            self.numbers.resize(self.numbers.len() + bucket.width, number as u16);
+        }
+        let first_slot = |bucket: &Bucket| (bucket.position - buckets[0].position) as u16;
+        self.sort(
+            context,
+            pool,
+            &Vec::from_iter(buckets.iter().map(|it| (it.position, first_slot(it)))),
+            spans,
+            out,
+        );
+    }
+
+    /// A counting sort by the slots' `numbers`. Each of those `groups` has the position of its spans, and the slot from which its own count.
+    fn sort(
+        &mut self,
+        context: &Context,
+        pool: &mut Pool,
+        groups: &[(u64, u16)],
         mut spans: &[Span],
         out: &mut Vec<Span>,
     ) {
-        self.numbers.clear();
-        for (number, bucket) in buckets.iter().enumerate().filter(|_| !spans.is_empty()) {
-            self.numbers.resize(self.numbers.len() + bucket.width, number as u16);
-        }
         while !spans.is_empty() {
             self.entries.clear();
             let mut taken = 0;
@@ -151,7 +212,7 @@ impl Cutter {
             // Shared memory is never trusted with an index, not even our own.
             let last = (self.numbers.len() - 1) as u16;
             self.entries.iter_mut().for_each(|entry| entry.slot = last.min(entry.slot));
-            let mut ends = vec![0; buckets.len() + 1];
+            let mut ends = vec![0; groups.len() + 1];
             self.entries
                 .iter()
                 .for_each(|entry| ends[usize::from(self.numbers[usize::from(entry.slot)]) + 1] += 1);
@@ -159,13 +220,12 @@ impl Cutter {
             self.sorted.resize(self.entries.len(), Entry { slot: 0, word: 0 });
             for &Entry { slot, word } in &self.entries {
                 let number = usize::from(self.numbers[usize::from(slot)]);
-                let first_slot = (buckets[number].position - buckets[0].position) as u16;
-                self.sorted[ends[number]] = Entry { slot: slot - first_slot, word };
+                self.sorted[ends[number]] = Entry { slot: slot - groups[number].1, word };
                 ends[number] += 1;
             }
             let (mut rewriter, mut start) = (Rewriter::new(&spans[..taken]), 0);
-            for (bucket, &end) in buckets.iter().zip(&ends) {
-                rewriter.write(pool, bucket.position, &self.sorted[start..end], out);
+            for (&(position, _), &end) in groups.iter().zip(&ends) {
+                rewriter.write(pool, position, &self.sorted[start..end], out);
                 start = end;
             }
             spans = &spans[taken..];

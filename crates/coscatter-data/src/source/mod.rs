@@ -370,8 +370,8 @@ impl Source {
                 Partitioner::Passes(_) => taken.map(Sampler::finish),
                 Partitioner::Replay(replay, _) => replay.sample(),
             };
-            if let Some(sample) = &mut sample {
-                sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
+            if let Some(sample) = sample.as_mut().filter(|_| exponents.is_some()) {
+                sample.spread_over(self.binades.unwrap_or_else(|| input::binades(writes.values)));
             }
             let mut exponents = exponents.unwrap_or_default();
             exponents.is_open = is_open;
@@ -430,7 +430,7 @@ impl Source {
             let rest =
                 lot.staged.spans[lot.next..].iter().take(16 * QUANTUM / self.pool.page_entries() as usize);
             let count = rest.take_while(|span| span.position == first.position).count();
-            let mut spans = &lot.staged.spans[lot.next..][..count];
+            let spans = &lot.staged.spans[lot.next..][..count];
             let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
             (lot.next, effort) = (lot.next + count, effort + 64);
             self.pool.prefetch(&lot.staged.spans[lot.next..]);
@@ -450,19 +450,11 @@ impl Source {
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
             if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
-                let combined = self.cutter.combine(
-                    context,
-                    (&mut self.pool, accumulators),
-                    (&buckets, spans),
-                    &mut cut,
-                )?;
-                (spans, effort) = (&spans[combined..], effort + entries);
-            }
-            if buckets.len() == 1 {
-                cut.extend(spans);
+                self.cutter.combine(context, (&mut self.pool, accumulators), (&buckets, spans), &mut cut)?;
+                effort += entries;
             } else {
                 self.cutter.cut(context, &mut self.pool, &buckets, spans, &mut cut);
-                effort += entries;
+                effort += if buckets.len() == 1 { 0 } else { entries };
             }
             let merger =
                 |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;

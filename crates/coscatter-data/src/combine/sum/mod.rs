@@ -36,6 +36,9 @@ const SLOTS_A_LISTED_TERM: usize = 4;
 const WIDENING_RATIO: usize = 32;
 /// A slot's share of the list, and its bits in five bitmaps, rounded up.
 pub(super) const BASE_SLOT_BYTES: usize = size_of::<Listed>() / SLOTS_A_LISTED_TERM + 1;
+/// The most that a slot takes, and the most words that it is drained as.
+pub const WIDEST_SLOT_BYTES: usize = BASE_SLOT_BYTES + DIGITS * size_of::<i64>();
+pub const MOST_WORDS: usize = wide::MOST_WORDS;
 /// What a listed term takes, in a list that grows by half.
 pub const LISTED_WORD_BYTES: usize = size_of::<Listed>() / 2 * 3;
 

@@ -78,7 +78,7 @@ impl Step {
                     break;
                 }
                 if let writes @ 1.. = poisson(&mut rng, (density(&job, cell) * ranks as f64).min(20.0)) {
-                    kept.push((cell, Tally { writers: 1, handed: writes.min(3 * ranks as u16) }));
+                    kept.push((cell, Tally { writers: 1, handed: writes.min(3 * ranks as u16), further: 0 }));
                 }
                 cell += 1;
             }

@@ -97,3 +97,15 @@ fn sums_over_many_binades_weigh_more_on_a_link_and_on_a_merger() {
     };
     assert_eq!([weights(6), weights(200)], [[1.0, 2.0], [5.0, 5.0]]);
 }
+
+#[test]
+fn a_hot_cell_of_wide_values_weighs_as_much_as_its_sum_has_words() {
+    let (layout, topology) = (Layout::blocks(64_000, 64), Topology::new(0..64));
+    let weight = |binades, writes: u64| {
+        let mut sample = sample(0, 1, &Vec::from_iter((0..3000 * writes).map(|n| 1000 + n / writes)));
+        sample.spread_over(binades);
+        (Summary::of_host(&sample, Host(0), &layout, &topology, true).remote.entries() / distinct(&sample))
+            .round()
+    };
+    assert_eq!([weight(6, 100), weight(1000, 10), weight(1000, 100)], [1.0, 10.0, 19.0]);
+}

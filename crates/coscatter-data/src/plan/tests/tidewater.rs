@@ -49,9 +49,11 @@ fn sample_of_host(rng: &mut Rng, ranks: u16, shore: &Range<u64>, growth: u64) ->
         cell += 1 + (-(1.0 - rng.unit()).ln() * f64::from(1 << level)) as u64;
         if shore.contains(&cell) && cell % 6 == 0 {
             let handed: u16 = (0..ranks).map(|_| poisson(rng, hot_writes).min(3)).sum();
-            cells.extend((handed > 0).then_some((cell, Tally { writers: ranks.min(handed), handed })));
+            cells.extend(
+                (handed > 0).then_some((cell, Tally { writers: ranks.min(handed), handed, further: 0 })),
+            );
         } else if let writes @ 1.. = poisson(rng, cold_writes * f64::from(ranks)) {
-            cells.push((cell, Tally { writers: writes, handed: writes }));
+            cells.push((cell, Tally { writers: writes, handed: writes, further: 0 }));
         }
     }
     let mut sample = Sample::new(salt, level, cells.into_iter());

@@ -188,6 +188,28 @@ fn a_cell_crosses_a_slow_link_once_however_wide_its_sum_is() {
 }
 
 #[test]
+fn a_source_combines_its_hot_cells_however_wide_their_sums_are_and_however_many() {
+    // One cell; cells all over one tile; and some of those among cold cells.
+    let aims: [fn(u64, u64) -> u64; 3] = [
+        |_, _| 30_007,
+        |_, random| 50_000 + random % 300 * 7,
+        |n, random| if n % 64 == 0 { random } else { 50_000 + random % 300 * 7 },
+    ];
+    for ((aim, hot), seed) in
+        aims.into_iter().zip([1, 300, 300]).flat_map(|it| (0..4).map(move |seed| (it, seed)))
+    {
+        let (binades, moves) = ([1000, 2040][seed as usize % 2], seed >= 2);
+        let job = Job { writes: |_| 100_000, aim, binades, moves, seed, ..USUAL };
+        let job = Job { ranks: 4, cells: 100_000, budget_bytes: 24 << 20, link: Link::Fast, ..job };
+        let (words, cold) = (binades / 53 + 4, if hot > 1 { 3 * 100_000 / 64 } else { 0 });
+        // An owner has no need to combine its own.
+        let mut left = Vec::from_iter(job.run().iter().map(|it| it.entries_combined));
+        left.sort_unstable();
+        assert!(left[2] <= hot * words + cold, "{left:?} in {job:?}");
+    }
+}
+
+#[test]
 fn a_block_of_nearly_2_to_the_63_values_takes_a_sum_of_any_floats() {
     let job =
         Job { ranks: 1, writes: |_| 100, cells: 7 << 60, binades: 2000, budget_bytes: 9 << 20, ..USUAL };
