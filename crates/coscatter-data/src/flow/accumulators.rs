@@ -57,16 +57,16 @@ struct Spares {
 #[derive(Clone, Copy, Default)]
 struct Room {
     bytes: u64,
-    /// What results lent beside that, and what they kept.
+    /// What results lent beside that, and what they [kept](Context::transit_bytes).
     lent_bytes: u64,
-    result_bytes: usize,
+    transit_bytes: u64,
 }
 
 impl Room {
-    /// What it leaves to the tables of a later round. That has few results before its plan.
-    fn left_to(&self, context: &Context) -> u64 {
-        let is_still_lent = !context.is_planned || context.result_limit_bytes() <= self.result_bytes;
-        self.bytes.saturating_add(if is_still_lent { self.lent_bytes } else { 0 })
+    /// What it leaves to the tables of a round that is the same or later.
+    fn left_to(&self, later: &Room) -> u64 {
+        let taken_back = later.transit_bytes.saturating_sub(self.transit_bytes);
+        self.bytes.saturating_add(self.lent_bytes.saturating_sub(taken_back))
     }
 }
 
@@ -107,13 +107,8 @@ impl Accumulators {
         // A failed round does not return the tables that it was using.
         (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 4], false);
         let bytes = room.saturating_add(job_config.spare_bytes() as u64);
-        self.rooms[self.round % REMEMBERED_ROUNDS] = Room { bytes, ..Room::default() };
-    }
-
-    /// The round's plan has come.
-    pub fn follow_plan(&mut self, context: &Context) {
-        let room = &mut self.rooms[self.round % REMEMBERED_ROUNDS];
-        (room.lent_bytes, room.result_bytes) = (context.budget.lent_bytes, context.result_limit_bytes());
+        self.rooms[self.round % REMEMBERED_ROUNDS] =
+            Room { bytes, lent_bytes: context.lent_bytes(), transit_bytes: context.transit_bytes() };
     }
 
     /// Says what is to be stocked. Rounds that differ by less than twice want the same, so a steady job prefaults once.
@@ -273,7 +268,8 @@ impl Accumulators {
             combining * COMBINING_SLOT_BYTES as u64 + parts * WIDEST_SLOT_BYTES as u64 + merging_bytes;
         let lists = context.band_slots().saturating_mul(listed).saturating_add(context.budget.rare_bytes);
         let bytes = (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(lists);
-        self.rooms.iter().any(|room| bytes <= room.left_to(context).saturating_add(self.ceded_bytes as u64))
+        let now = &self.rooms[self.round % REMEMBERED_ROUNDS];
+        self.rooms.iter().any(|room| bytes <= room.left_to(now).saturating_add(self.ceded_bytes as u64))
     }
 
     /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.

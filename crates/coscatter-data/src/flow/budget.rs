@@ -16,7 +16,6 @@ const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
 const MOST_CACHED_TILES: u64 = 2048;
 const LEAST_SHIFT: u32 = 6;
-const UNSTOCKED_BYTES: u64 = JobConfig::UNSTOCKED_BYTES as u64;
 
 pub(crate) struct Budget {
     /// How many sweeps a merger can hold open at once.
@@ -33,8 +32,6 @@ pub(crate) struct Budget {
     /// If a slot has room only for the usual values: the scale of all a merger's tables, and the room for the rare ones.
     pub scale: Option<Scale>,
     pub rare_bytes: u64,
-    /// What tables take of the [room for results](result_bytes).
-    pub lent_bytes: u64,
     /// A merger that holds more packs its sums, or spills them. Only an input that is read once can bring it there, or far
     /// more than its share of the rare values.
     pub most_merger_bytes: usize,
@@ -62,15 +59,18 @@ pub(crate) fn result_bytes(job_config: &JobConfig, tiling: &Tiling) -> u64 {
     bytes.max(8 * job_config.light_values())
 }
 
-/// What results can do without. They keep half a block, and all that is stocked for them.
-fn lendable_bytes(job_config: &JobConfig, tiling: &Tiling) -> u64 {
-    let block = block_bytes(tiling.layout());
+/// What results lend of that to tables, if a block and a quarter of moved ranges would not fit otherwise. They keep half a block,
+/// and all that is stocked for them.
+///
+/// No plan has a say in it, or a steady job would free and map its tables as its hot spot moves.
+pub(crate) fn lent_bytes(job_config: &JobConfig, spec: &Spec, tiling: &Tiling) -> u64 {
+    let (layout, block) = (tiling.layout(), block_bytes(tiling.layout()));
+    let needed = (block / 8 / 4 * 5).saturating_mul(own_slot_bytes(spec) + LISTED_SLOT_BYTES as u64);
     let kept = (block / 2).max(job_config.stocked_result_bytes(block)).max(8 * job_config.light_values());
-    if is_vast(job_config, tiling.layout()) {
-        0
-    } else {
-        result_bytes(job_config, tiling).saturating_sub(kept)
-    }
+    let lendable = result_bytes(job_config, tiling).saturating_sub(kept);
+    // A small budget has nothing to spare for stocking what a small loan would add.
+    let is_of_use = lendable >= JobConfig::UNSTOCKED_BYTES as u64 && !is_vast(job_config, layout);
+    if is_of_use && needed > merging_bytes(job_config, layout, tiling.slots() as u64) { lendable } else { 0 }
 }
 
 /// The room for accumulators counts a block as if it were dense, so in a vast array it is only on paper.
@@ -151,7 +151,6 @@ impl Budget {
             scale: None,
             rare_bytes: 0,
             widening_bytes: 0,
-            lent_bytes: 0,
             most_merger_bytes: usize::MAX,
         }
     }
@@ -167,7 +166,8 @@ impl Budget {
     ) -> Result<(Budget, Routes), Malformed> {
         let (job_config, exponents) = (&settings.job_config, &plan.exponents);
         let own = plan.own_bytes.min(own_bytes(job_config, spec, tiling));
-        let bytes = merging_bytes(job_config, tiling.layout(), tiling.slots() as u64) - own;
+        let unlent = merging_bytes(job_config, tiling.layout(), tiling.slots() as u64);
+        let bytes = unlent - own + lent_bytes(job_config, spec, tiling);
         let slot_bytes = merging_slot_bytes(spec, exponents.span());
         // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
@@ -186,20 +186,20 @@ impl Budget {
             ..Budget::unplanned(spec)
         };
         let room = Room { bytes: bytes.saturating_add(freed as u64).saturating_sub(wider), own };
-        let (mut budget, routes) = for_all.banded(job_config, (tiling, plan), room)?;
+        let (mut budget, routes) = for_all.banded(tiling, plan, room)?;
         if exponents.is_open {
             // No result leaves before all is added, and then each frees its table. So tables can have the three blocks for
             // results, less those that other mergers may send. One table must be able to grow as wide as any.
             let moved: u64 = routes.moved_from(settings.rank).iter().map(|it| it.end - it.start).sum();
             let cells = tiling.layout().largest_block().saturating_mul(3) - moved;
-            let room = (bytes + own).saturating_add(cells.saturating_mul(8 * u64::from(spec.components)));
+            let room = unlent.saturating_add(cells.saturating_mul(8 * u64::from(spec.components)));
             let widest = tiling.slots() as u64 * merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
             budget.most_merger_bytes =
                 room.saturating_sub(widest).max(widest).try_into().unwrap_or(usize::MAX);
-            (budget.band, budget.lent_bytes, budget.places) = (tiling.sweeps(), 0, 0..Exponents::WIDEST_SPAN);
+            (budget.band, budget.places) = (tiling.sweeps(), 0..Exponents::WIDEST_SPAN);
         }
         // A table of a rank's own writes has a scale of its own.
-        if (budget.band < tiling.sweeps() || budget.lent_bytes > 0)
+        if budget.band < tiling.sweeps()
             && plan.own_bytes == 0
             && let Some(usual) = exponents.usual()
             && let Some(pinned) = budget.pinned(job_config, (tiling, plan), usual, bytes)?
@@ -241,32 +241,17 @@ impl Budget {
             places: self.places.clone(),
             ..*self
         };
-        let (mut pinned, routes) = pinned.banded(job_config, (tiling, plan), Room { bytes: left, own: 0 })?;
-        let most = (bytes - twice).saturating_add(pinned.lent_bytes);
-        pinned.most_merger_bytes = most.try_into().unwrap_or(usize::MAX);
+        let (mut pinned, routes) = pinned.banded(tiling, plan, Room { bytes: left, own: 0 })?;
+        pinned.most_merger_bytes = (bytes - twice).try_into().unwrap_or(usize::MAX);
         Ok(Some((pinned, routes)))
     }
 
-    /// This one with the widest band that fits the `room`. Results lend some of theirs, if all sweeps then fit.
-    fn banded(
-        self,
-        job_config: &JobConfig,
-        (tiling, plan): (&Tiling, &Plan),
-        room: Room,
-    ) -> Result<(Budget, Routes), Malformed> {
-        let slots = room.bytes / self.slot_bytes;
+    /// This one with the widest band that fits the `room`.
+    fn banded(self, tiling: &Tiling, plan: &Plan, room: Room) -> Result<(Budget, Routes), Malformed> {
+        let (slots, sweeps) = (room.bytes / self.slot_bytes, u64::from(tiling.sweeps()));
         let routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
-        let lacking =
-            routes.whole_slots().saturating_mul(self.slot_bytes).saturating_sub(room.bytes + room.own);
-        let lendable = lendable_bytes(job_config, tiling);
-        let (band, lent_bytes) = match lacking {
-            0 => (tiling.sweeps(), 0),
-            // Tables that are not stocked take fresh pages whenever a round has more open than any before.
-            _ if lacking.max(UNSTOCKED_BYTES) <= lendable => {
-                (tiling.sweeps(), lendable.min(lacking + UNSTOCKED_BYTES))
-            }
-            _ => ((slots / routes.sweep_slots()).clamp(1, tiling.sweeps().into()) as u32, 0),
-        };
-        Ok((Budget { band, lent_bytes, ..self }, routes))
+        let is_whole = routes.whole_slots() <= (room.bytes + room.own) / self.slot_bytes;
+        let band = if is_whole { sweeps } else { (slots / routes.sweep_slots()).clamp(1, sweeps) };
+        Ok((Budget { band: band as u32, ..self }, routes))
     }
 }

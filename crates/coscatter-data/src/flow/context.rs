@@ -225,10 +225,19 @@ impl Context {
         (shares.saturating_add(on_disk_way as usize)).saturating_add(self.result_limit_bytes())
     }
 
+    /// See [`budget::lent_bytes`].
+    pub fn lent_bytes(&self) -> u64 {
+        budget::lent_bytes(&self.settings.job_config, &self.spec, &self.routes.tiling)
+    }
+
+    /// The most that results take on their way: those that wait to leave, and a block that waits for the disk.
+    pub fn transit_bytes(&self) -> u64 {
+        budget::block_bytes(self.routes.tiling.layout()).saturating_add(self.result_limit_bytes() as u64)
+    }
+
     /// A merger finishes no bucket while so much of its results waits to leave.
     pub fn result_limit_bytes(&self) -> usize {
-        let bytes =
-            budget::result_bytes(&self.settings.job_config, &self.routes.tiling) - self.budget.lent_bytes;
+        let bytes = budget::result_bytes(&self.settings.job_config, &self.routes.tiling) - self.lent_bytes();
         usize::try_from(bytes).unwrap_or(usize::MAX)
     }
 

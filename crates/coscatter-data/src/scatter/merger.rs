@@ -26,7 +26,6 @@ use crate::flow::tally::{Step, Tally};
 use crate::plan::Bucket;
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
-use coscatter_channel::Buffers;
 use coscatter_os::Allowance;
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
@@ -313,13 +312,9 @@ impl Merger {
     pub fn fit_plan(
         &mut self,
         context: &Context,
-        (accumulators, payloads): (&mut Accumulators, &Buffers),
+        accumulators: &mut Accumulators,
     ) -> Result<(), ExchangeError> {
         if context.is_planned && !std::mem::replace(&mut self.fits_plan, true) {
-            accumulators.follow_plan(context);
-            if context.budget.lent_bytes > 0 {
-                payloads.shed(context.most_payload_bytes());
-            }
             for mut table in self.void.drain(..) {
                 table.clear();
                 accumulators.put(context, table, Use::Merging, true);

@@ -135,6 +135,9 @@ impl Exchange {
         let source = Source::new(&context, (name.1, deposit.input, may_start_early), order, memory);
         routed.merger.run = std::mem::take(&mut workspace.accumulators.run);
         workspace.accumulators.begin_round(&context);
+        if context.lent_bytes() > 0 {
+            workspace.messages.shed(context.most_payload_bytes());
+        }
         workspace.accumulators.ceded_bytes = source.ceded_bytes;
         Ok(Exchange {
             source,
@@ -271,7 +274,7 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
         let conditions = conditions.under(self.context.link);
         workspace.messages.prefault();
-        self.routed.merger.fit_plan(&self.context, (&mut workspace.accumulators, &workspace.messages))?;
+        self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
         workspace.accumulators.shed(&self.context);
         workspace.accumulators.prefault(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);

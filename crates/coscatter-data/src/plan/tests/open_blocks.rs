@@ -39,7 +39,7 @@ fn band(
     plan.exponents = exponents;
     let (budget, routes) = Budget::planned(&settings, &spec, &tiling, &plan).unwrap();
     assert!(!routes.is_direct());
-    (budget.band, tiling.sweeps(), budget.lent_bytes)
+    (budget.band, tiling.sweeps(), budget::lent_bytes(&job_config, &spec, &tiling))
 }
 
 #[test]

@@ -113,7 +113,7 @@ fn results_that_lend_their_room_to_tables_take_only_the_rest() {
     running.stalled = Some(Rank(0));
     running.settle(&mut |_, _| {}).unwrap();
     let Exchange { context, routed, .. } = &running.members[0].exchange;
-    let (held, lent) = (routed.outbox.result_bytes(), context.budget.lent_bytes as usize);
+    let (held, lent) = (routed.outbox.result_bytes(), context.lent_bytes() as usize);
     assert!(context.budget.band == context.sweeps() && lent > block_bytes / 5 * 6, "{lent} bytes are lent");
     assert!(held >= block_bytes / 2 && held + lent <= 2 * block_bytes, "{held} and {lent} bytes");
     (running.stalled, running.members[0].is_idle) = (None, false);
