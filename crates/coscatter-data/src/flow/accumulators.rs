@@ -279,6 +279,16 @@ impl Accumulators {
         }
     }
 
+    /// What the spares take of this round's room for merging. They fill all other room first: their own, that for combining,
+    /// and what a recent round of larger blocks has had.
+    pub fn mergers_spare_bytes(&self, context: &Context) -> usize {
+        let now = &self.rooms[self.round % REMEMBERED_ROUNDS];
+        let larger = self.rooms.iter().map(|room| room.left_to(now)).max().unwrap_or(0) - now.left_to(now);
+        let beside = context.settings.job_config.spare_bytes()
+            + 2 * context.routes.tiling.slots() * COMBINING_SLOT_BYTES;
+        (self.spare_bytes as u64).saturating_sub(larger).saturating_sub(beside as u64) as usize
+    }
+
     /// Frees all spares but those for combining, which have a share of their own.
     pub fn free_mergers_spares(&mut self) {
         for (_, spares) in self.spare.iter_mut().filter(|(kind, _)| !kind.1.is_for_combining()) {

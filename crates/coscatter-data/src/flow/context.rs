@@ -198,11 +198,6 @@ impl Context {
         (self.routes.tiling.slots() / budget::PARTS_A_TILE).min(fitting).max(FEWEST_SLOTS as usize)
     }
 
-    /// The room that spare tables have beside a merger's: their own, and that of the tables for combining.
-    pub fn idle_table_bytes(&self) -> usize {
-        self.settings.job_config.spare_bytes() + 2 * self.routes.tiling.slots() * budget::COMBINING_SLOT_BYTES
-    }
-
     /// What a merger may take for buckets that it does not know to be crowded.
     pub fn real_room_bytes(&self) -> usize {
         let job_config = &self.settings.job_config;

@@ -51,7 +51,7 @@ impl Merger {
         let sums = |merger: &Merger| merger.held_bytes - merger.waiting_bytes;
         self.has_outgrown |= sums(self) > budget.most_merger_bytes;
         let most = budget.most_merger_bytes - if self.has_outgrown { budget.widening_bytes } else { 0 };
-        if sums(self) + tools.accumulators.bytes().saturating_sub(context.idle_table_bytes()) > most {
+        if sums(self) + tools.accumulators.mergers_spare_bytes(context) > most {
             tools.accumulators.free_mergers_spares();
         }
         while sums(self) > most {
