@@ -16,6 +16,8 @@ const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
 const MOST_CACHED_TILES: u64 = 2048;
 const LEAST_SHIFT: u32 = 6;
+/// Among no more ranks, the slowest seldom holds up a band. Tables that filled all the room would leave none to those of other layouts.
+const FEW_RANKS: usize = 16;
 
 pub(crate) struct Budget {
     /// How many sweeps a merger can hold open at once.
@@ -70,6 +72,7 @@ pub(crate) fn lent_bytes(job_config: &JobConfig, spec: &Spec, tiling: &Tiling) -
     let lendable = result_bytes(job_config, tiling).saturating_sub(kept);
     // A small budget has nothing to spare for stocking what a small loan would add.
     let is_of_use = lendable >= JobConfig::UNSTOCKED_BYTES as u64 && !is_vast(job_config, layout);
+    let is_of_use = is_of_use && layout.ranks() > FEW_RANKS;
     if is_of_use && needed > merging_bytes(job_config, layout, tiling.slots() as u64) { lendable } else { 0 }
 }
 
@@ -158,6 +161,7 @@ impl Budget {
     /// A plan says how widely the values are spread, and so what a slot can take. Its routes must fit what that leaves.
     ///
     /// Tables have room for the digits of all values, unless room for the usual ones alone holds all sweeps, or twice as many.
+    /// [Few ranks](FEW_RANKS) go by the usual ones only if the rare ones lie far from them.
     pub fn planned(
         settings: &Settings,
         spec: &Spec,
@@ -200,6 +204,7 @@ impl Budget {
         }
         // A table of a rank's own writes has a scale of its own.
         if budget.band < tiling.sweeps()
+            && (tiling.layout().ranks() > FEW_RANKS || slot_bytes > 3 * combine::NEW_SLOT_BYTES as u64)
             && plan.own_bytes == 0
             && let Some(usual) = exponents.usual()
             && let Some(pinned) = budget.pinned(job_config, (tiling, plan), usual, bytes)?

@@ -98,11 +98,11 @@ fn rare_values_that_are_all_for_one_merger_are_spilled_or_else_wait_for_their_ba
 #[test]
 fn results_that_lend_their_room_to_tables_take_only_the_rest() {
     let job = Job {
-        ranks: 3,
+        ranks: 17,
         host: |rank| rank,
-        writes: |rank| [0, 0, 3_000_000][rank as usize],
+        writes: |rank| if rank == 2 { 1_100_000 } else { 0 },
         aim: |position, _| position,
-        cells: 3_000_000,
+        cells: 17_000_000,
         budget_bytes: 16 << 20,
         durability: Durability::Stored,
         policy: Policy::Dealt,
