@@ -8,7 +8,7 @@ use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
 use crate::search::{Report, explore};
-use crate::{custody, permit, resize, seats};
+use crate::{custody, exchanges, permit, resize, seats};
 use std::fmt;
 
 /// How long a case takes.
@@ -35,6 +35,7 @@ enum Model {
     Custody(custody::Bounds),
     Seats(seats::Bounds),
     Permit(permit::Bounds),
+    Exchanges(exchanges::Bounds),
 }
 
 /// One search.
@@ -60,6 +61,7 @@ impl Case {
             Model::Custody(bounds) => custody::explore(bounds, goal),
             Model::Seats(bounds) => seats::explore(bounds, goal),
             Model::Permit(bounds) => permit::explore(bounds, goal),
+            Model::Exchanges(bounds) => exchanges::explore(bounds, goal),
         }
     }
 
@@ -82,6 +84,7 @@ impl fmt::Display for Case {
             Model::Custody(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Seats(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Permit(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Exchanges(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
         }
     }
@@ -104,6 +107,7 @@ pub fn cases() -> Vec<Case> {
         custody(),
         seats(),
         permit(),
+        exchanges(),
     ]
     .into_iter()
     .flatten()
@@ -442,4 +446,25 @@ fn permit() -> Vec<Case> {
     ];
     let flawed = flaws.map(|(flaw, finding)| case(2, Some(flaw), Expect::Counterexample(finding)));
     sound.into_iter().chain(flawed).collect()
+}
+
+fn exchanges() -> Vec<Case> {
+    use exchanges::Flaw::{HastyVeto, LateGivingUp, NoDigest, NoQuestions, NoRetraction, NoSurvey};
+    let case = |parents, flaw, expect| Case {
+        claim: "steps",
+        size: Size::Small,
+        model: Model::Exchanges(exchanges::Bounds { parents, calls: 2, flaw }),
+        expect,
+    };
+    let (trees, sound) = ([[0, 0], [0, 1]], Expect::Exactly(&[], &[Path::Retracted, Path::Exchanged]));
+    let flaws = [
+        (NoQuestions, Finding::Hang),
+        (NoRetraction, Finding::Hang),
+        (HastyVeto, Finding::NeedlessStop),
+        (NoDigest, Finding::WrongValue),
+        (NoSurvey, Unvoted),
+        (LateGivingUp, Split),
+    ];
+    let flawed = flaws.map(|(flaw, finding)| case(trees[0], Some(flaw), Expect::Counterexample(finding)));
+    trees.map(|parents| case(parents, None, sound)).into_iter().chain(flawed).collect()
 }

@@ -30,8 +30,12 @@ pub enum Finding {
     ReusedNumber,
     /// A block is given up, though a store that is neither heard nor declared lost has it.
     LostBlock,
-    /// Ranks stop for missing stores that the job does not need, or name the wrong ones.
+    /// Ranks stop for missing stores that the job does not need, or name the wrong ones. Or a step fails though no calls differ.
     NeedlessStop,
+    /// A call in a step takes the letter of another call.
+    WrongValue,
+    /// All ranks of a step wait, and none will vote or veto.
+    Hang,
 }
 
 impl Finding {

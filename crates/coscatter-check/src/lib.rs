@@ -5,13 +5,14 @@
 //! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
 //! allows more. journal/recovery.md says what is left out. `resize` is a model apart, of rival starts on any stores, and
 //! `custody` one of the stores that must be heard before a block is given up. `seats` has starts beside a job that runs,
-//! and `permit` the beginning of a job.
+//! `permit` the beginning of a job, and `exchanges` the calls inside a step.
 
 mod bounds;
 mod cases;
 mod coordinator;
 mod custody;
 mod digits;
+mod exchanges;
 mod finding;
 mod handover;
 mod path;

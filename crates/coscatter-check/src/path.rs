@@ -38,6 +38,10 @@ pub enum Path {
     GivenUp,
     /// They do so with a block on neither of its first two stores.
     Moved,
+    /// A rank takes back its yes for a step.
+    Retracted,
+    /// A step of the most calls commits.
+    Exchanged,
 }
 
 pub(crate) fn paths(before: &State, step: Step, after: &State, reached: &mut impl FnMut(Path)) {

@@ -81,3 +81,8 @@ fn later_starts_take_only_the_seats_that_a_running_job_can_do_without() {
 fn a_job_begins_once_whatever_crashes_and_whichever_stores_are_lost() {
     check("permit");
 }
+
+#[test]
+fn a_step_commits_only_if_all_calls_are_alike_and_otherwise_fails_without_a_hang() {
+    check("steps");
+}
