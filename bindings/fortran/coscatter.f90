@@ -62,8 +62,12 @@
 !> coscatter_halo_fill(halo, field [, field2, ... field9, tag, deadline, stat])
 !> coscatter_halo_begin(halo, op, pending, field [, ...]), coscatter_halo_begin_fill(halo, pending, field [, ...])
 !>     Collective. The fields have one type and rank, and any components first. `pending` is a coscatter_pending_halo.
+!>     `op` may be a row with one operation for each field, as in [COSCATTER_SUM, COSCATTER_MAX, COSCATTER_FILL].
 !> coscatter_halo_wait(pending, field [, field2, ... field9, deadline, stat]), coscatter_halo_resume(halo, field [, ...])
 !>     Change the fields by a round that was begun, or left in doubt.
+!> coscatter_step_begin(world, step [, stat]), coscatter_step_commit(step [, deadline, stat])
+!>     Collective. The calls of halos and the allreduces between them are one round. `step` is a coscatter_step.
+!>     coscatter_step_abandon(step, why [, stat]) fails it instead.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.
@@ -101,6 +105,7 @@ module coscatter
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free
   use coscatter_rounds
+  use coscatter_steps
   use coscatter_local_f32
   use coscatter_local_f64
   use coscatter_local_i32

@@ -45,10 +45,12 @@ module coscatter_halos
       type(c_ptr), intent(out) :: halo
     end function
 
-    integer(c_int32_t) function c_halo_combine(halo, op, fields, count, options) bind(C, name='coscatter_halo_combine')
+    integer(c_int32_t) function c_halo_combine(halo, ops, op_count, fields, count, options) &
+      bind(C, name='coscatter_halo_combine_each')
       import
       type(c_ptr), value :: halo
-      integer(c_int32_t), value :: op
+      integer(c_int32_t), intent(in) :: ops(*)
+      integer(c_size_t), value :: op_count
       type(c_field), intent(in) :: fields(*)
       integer(c_size_t), value :: count
       type(c_options), intent(in) :: options
@@ -62,10 +64,12 @@ module coscatter_halos
       type(c_options), intent(in) :: options
     end function
 
-    integer(c_int32_t) function c_halo_begin(halo, op, fields, count, options, pending) bind(C, name='coscatter_halo_begin')
+    integer(c_int32_t) function c_halo_begin(halo, ops, op_count, fields, count, options, pending) &
+      bind(C, name='coscatter_halo_begin_each')
       import
       type(c_ptr), value :: halo
-      integer(c_int32_t), value :: op
+      integer(c_int32_t), intent(in) :: ops(*)
+      integer(c_size_t), value :: op_count
       type(c_field), intent(in) :: fields(*)
       integer(c_size_t), value :: count
       type(c_options), intent(in) :: options
@@ -128,6 +132,20 @@ contains
     call pack_row(ids)
     status = c_shared_new(world%handle, row_of(ids), halo%handle)
     call release_row(ids, INPUT)
+  end function
+
+  !> One operation, or a row of them. Any other shape gives codes that the library refuses.
+  function codes_of(op) result(codes)
+    integer(c_int32_t), intent(in) :: op(..)
+    integer(c_int32_t) :: codes(size(op))
+    select rank (op)
+    rank (0)
+      codes = op
+    rank (1)
+      codes = op
+    rank default
+      codes = 0
+    end select
   end function
 
   !> Appends an array, if it is present, to the `count` fields so far. Give it the dummy argument itself, as to `describe`.

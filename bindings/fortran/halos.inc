@@ -5,11 +5,12 @@ GENERIC(coscatter_halo_combine)
     halo, op, field, field2, field3, field4, field5, field6, field7, field8, field9, tag, deadline, stat)
     NAMES
     type(coscatter_halo), intent(in) :: halo
-    integer(c_int32_t), intent(in) :: op
+    integer(c_int32_t), intent(in) :: op(..)
     integer(c_int64_t), intent(in), optional :: tag
 #include "fields.inc"
 #ifdef BODIES
-    call finish(c_halo_combine(halo%handle, op, fields, count, options_of(tag, deadline=deadline)), stat)
+    call finish(c_halo_combine(halo%handle, codes_of(op), size(op, kind=c_size_t), fields, count, &
+                               options_of(tag, deadline=deadline)), stat)
 #endif
   end subroutine
 END_GENERIC
@@ -32,13 +33,14 @@ GENERIC(coscatter_halo_begin)
     halo, op, pending, field, field2, field3, field4, field5, field6, field7, field8, field9, tag, deadline, stat)
     NAMES
     type(coscatter_halo), intent(in) :: halo
-    integer(c_int32_t), intent(in) :: op
+    integer(c_int32_t), intent(in) :: op(..)
     type(coscatter_pending_halo), intent(out) :: pending
     integer(c_int64_t), intent(in), optional :: tag
 #include "fields.inc"
 #ifdef BODIES
     pending%halo = halo
-    call finish(c_halo_begin(halo%handle, op, fields, count, options_of(tag, deadline=deadline), pending%handle), stat)
+    call finish(c_halo_begin(halo%handle, codes_of(op), size(op, kind=c_size_t), fields, count, &
+                             options_of(tag, deadline=deadline), pending%handle), stat)
 #endif
   end subroutine
 END_GENERIC

@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other. The Fortran compiler also gets the C file, which needs its own header.
-const FORTRAN_SOURCES: [&str; 16] = [
+const FORTRAN_SOURCES: [&str; 17] = [
     "descriptors.c",
     "coscatter_c.f90",
     "coscatter_base.f90",
     "coscatter_grids.f90",
     "coscatter_on_demand.f90",
     "coscatter_accumulations.f90",
+    "coscatter_steps.f90",
     "coscatter_patterns.f90",
     "coscatter_arguments.F90",
     "coscatter_halos.f90",

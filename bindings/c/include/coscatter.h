@@ -56,6 +56,9 @@ typedef struct coscatter_pending coscatter_pending;
 // The result of a committed round.
 typedef struct coscatter_result coscatter_result;
 
+// An open step. It is released by coscatter_step_commit or coscatter_step_abandon, and in no other way.
+typedef struct coscatter_step coscatter_step;
+
 // The ranks of a job, as one of them sees it.
 typedef struct coscatter_world coscatter_world;
 
@@ -156,7 +159,7 @@ typedef struct coscatter_failure {
     uint64_t round;
     // What the call returned.
     coscatter_status status;
-    // For COSCATTER_FAILED and COSCATTER_CANCELLED, why.
+    // For COSCATTER_FAILED, COSCATTER_CANCELLED and COSCATTER_STEP_FAILED, why.
     coscatter_fault fault;
     // The first rank to blame or waited for, or -1.
     int32_t rank;
@@ -206,7 +209,7 @@ typedef struct coscatter_view {
 typedef struct coscatter_field {
     // The first item, which is a ghost if there are any.
     void *data;
-    // The type of the items. All fields of a call have the same.
+    // The type of the items. All fields of one operation have the same.
     coscatter_type type;
     // The number of axes: those of the grid, or one for shared nodes, and then perhaps one for the components.
     // A field with one axis may also hold all its values in the layout's order, with the components innermost.
@@ -279,6 +282,9 @@ typedef struct coscatter_world_info {
 
 // The greatest value with its payload, as MPI_MAXLOC, on located values only. Among equals the least payload wins.
 #define COSCATTER_MAXLOC 108
+
+// Only for a halo: its ghosts get the bits of their cells, as in coscatter_halo_fill.
+#define COSCATTER_FILL 110
 
 // float
 #define COSCATTER_F32 201
@@ -364,6 +370,9 @@ typedef struct coscatter_world_info {
 // A block is too large to be one dense array. Its result is still usable.
 #define COSCATTER_NO_MEMORY 13
 
+// The step failed on every rank, and may have changed its fields. The world is still usable.
+#define COSCATTER_STEP_FAILED 14
+
 // The error is not that of a failed round.
 #define COSCATTER_FAULT_NONE 0
 
@@ -436,7 +445,7 @@ coscatter_status coscatter_accumulate_refuse(struct coscatter_accumulation **wri
 
 // Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
 // same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
-// It stores nothing. A few values take one round, and many take two. The round that is in doubt has the outcome of the whole call.
+// It stores nothing. A few values take one round, and many take two, but in a step none of their own. The round that is in doubt has the outcome of the whole call.
 // If that has committed, the other ranks have gone on, and this one has no values: do not call again alone.
 coscatter_status coscatter_allreduce(const struct coscatter_world *world,
                                      coscatter_op op,
@@ -592,8 +601,8 @@ coscatter_status coscatter_shared_new(const struct coscatter_world *world,
                                       struct coscatter_halo **halo);
 
 // Collective: merges each ghost of `count` fields into the cell that it stands for, or gives each copy of a shared node
-// the total of all. A cell's own value is one of the terms, and a float sum is exact. It is one round, which stores
-// nothing. The fields change only if it returns COSCATTER_OK. Of `options` it takes the tag and the deadline.
+// the total of all. A cell's own value is one of the terms, and a float sum is exact. It is one round, or a part of
+// the open step, and stores nothing. The fields change only if it returns COSCATTER_OK. Of `options` it takes the tag and the deadline.
 coscatter_status coscatter_halo_combine(const struct coscatter_halo *halo,
                                         coscatter_op op,
                                         const struct coscatter_field *fields,
@@ -606,9 +615,19 @@ coscatter_status coscatter_halo_fill(const struct coscatter_halo *halo,
                                      size_t count,
                                      const struct coscatter_options *options);
 
+// Collective: like coscatter_halo_combine, but each field has an operation of its own, which may be COSCATTER_FILL.
+// There is one message for each neighbour. `op_count` is `count`, or 1. Fields of different operations must not share memory.
+coscatter_status coscatter_halo_combine_each(const struct coscatter_halo *halo,
+                                             const coscatter_op *ops,
+                                             size_t op_count,
+                                             const struct coscatter_field *fields,
+                                             size_t count,
+                                             const struct coscatter_options *options);
+
 // Collective: begins a coscatter_halo_combine, and returns at once. It copies the values that leave, and the wait
 // merges them with those that the fields hold by then. So the caller may work on every cell meanwhile, but for nodes
-// that other ranks hold too. Bad arguments open a round too, as in coscatter_begin.
+// that other ranks hold too. Any number may be open at once. Bad arguments open a round too, as in coscatter_begin,
+// but they fail a step at once.
 coscatter_status coscatter_halo_begin(const struct coscatter_halo *halo,
                                       coscatter_op op,
                                       const struct coscatter_field *fields,
@@ -618,6 +637,15 @@ coscatter_status coscatter_halo_begin(const struct coscatter_halo *halo,
 
 // Collective: like coscatter_halo_begin, for a coscatter_halo_fill.
 coscatter_status coscatter_halo_begin_fill(const struct coscatter_halo *halo,
+                                           const struct coscatter_field *fields,
+                                           size_t count,
+                                           const struct coscatter_options *options,
+                                           struct coscatter_pending_halo **pending);
+
+// Collective: like coscatter_halo_begin, for a coscatter_halo_combine_each.
+coscatter_status coscatter_halo_begin_each(const struct coscatter_halo *halo,
+                                           const coscatter_op *ops,
+                                           size_t op_count,
                                            const struct coscatter_field *fields,
                                            size_t count,
                                            const struct coscatter_options *options,
@@ -959,6 +987,27 @@ coscatter_status coscatter_begin_refusal(const struct coscatter_world *world,
                                          const char *why,
                                          const struct coscatter_options *options,
                                          struct coscatter_pending **pending);
+
+// Collective: opens a step, and returns at once. The whole step is one round.
+//
+// Until its commit, each call of a halo and each coscatter_allreduce of this rank belongs to it. Such a call waits only for the
+// ranks whose values it needs, and gives complete, exact values at once. They are not yet committed, however: if the step
+// fails, another rank may never get its own. So after COSCATTER_STEP_FAILED, put the fields back as they were before the
+// step, and make it again. Any other collective call gives COSCATTER_USAGE meanwhile.
+coscatter_status coscatter_step_begin(const struct coscatter_world *world,
+                                      struct coscatter_step **step);
+
+// Collective: ends a step, and waits until it has committed on all ranks. It releases the step, and sets `*step` to NULL.
+//
+// Once a call has failed the step, its later calls and this one give the same status, so it is enough to check this one.
+// `deadline_s`, unless it is 0, replaces the world's. After COSCATTER_IN_DOUBT, coscatter_outcome tells how the step has ended.
+coscatter_status coscatter_step_commit(struct coscatter_step **step,
+                                       double deadline_s);
+
+// Collective: fails a step on all ranks, as this rank's bad input, and releases it. The others are told `why`.
+// This rank is not given that failure, so its next call is the retry, as theirs is.
+coscatter_status coscatter_step_abandon(struct coscatter_step **step,
+                                        const char *why);
 
 // Gives this rank's place in the world.
 coscatter_status coscatter_info(const struct coscatter_world *world, struct coscatter_world_info *info);

@@ -12,7 +12,7 @@ use std::ffi::c_void;
 
 /// Collective: merges the `values` of all ranks, item by item, and puts the result in every rank's `out`, which may be the
 /// same array. That is written only if it returns COSCATTER_OK. A float sum is exact. Of `options` it takes the tag and the deadline.
-/// It stores nothing. A few values take one round, and many take two. The round that is in doubt has the outcome of the whole call.
+/// It stores nothing. A few values take one round, and many take two, but in a step none of their own. The round that is in doubt has the outcome of the whole call.
 /// If that has committed, the other ranks have gone on, and this one has no values: do not call again alone.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_allreduce(

@@ -21,6 +21,8 @@ pub const COSCATTER_XOR: OpCode = 106;
 pub const COSCATTER_MINLOC: OpCode = 107;
 /// The greatest value with its payload, as MPI_MAXLOC, on located values only. Among equals the least payload wins.
 pub const COSCATTER_MAXLOC: OpCode = 108;
+/// Only for a halo: its ghosts get the bits of their cells, as in coscatter_halo_fill.
+pub const COSCATTER_FILL: OpCode = 110;
 
 /// The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
 /// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then

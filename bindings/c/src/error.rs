@@ -37,6 +37,8 @@ pub const COSCATTER_STOPPED: Code = 11;
 pub const COSCATTER_INTERNAL: Code = 12;
 /// A block is too large to be one dense array. Its result is still usable.
 pub const COSCATTER_NO_MEMORY: Code = 13;
+/// The step failed on every rank, and may have changed its fields. The world is still usable.
+pub const COSCATTER_STEP_FAILED: Code = 14;
 
 /// Why a round failed: one of COSCATTER_FAULT_*.
 pub type FaultCode = i32;
@@ -71,7 +73,7 @@ pub struct Failure {
     pub round: u64,
     /// What the call returned.
     pub status: Code,
-    /// For COSCATTER_FAILED and COSCATTER_CANCELLED, why.
+    /// For COSCATTER_FAILED, COSCATTER_CANCELLED and COSCATTER_STEP_FAILED, why.
     pub fault: FaultCode,
     /// The first rank to blame or waited for, or -1.
     pub rank: i32,
@@ -117,6 +119,7 @@ impl From<Error> for Trouble {
         let (status, round, ranks): (Code, u64, &[Rank]) = match &error {
             Error::Failed { round, fault, .. } => (COSCATTER_FAILED, round.0, fault.ranks()),
             Error::Cancelled { behind, fault } => (COSCATTER_CANCELLED, behind.0, fault.ranks()),
+            Error::StepFailed { round, fault, .. } => (COSCATTER_STEP_FAILED, round.0, fault.ranks()),
             Error::InDoubt { round, waiting_for } => (COSCATTER_IN_DOUBT, round.0, waiting_for),
             Error::Expired { round } => (COSCATTER_EXPIRED, round.0, &[]),
             Error::Lost { round, owner } => (COSCATTER_LOST, round.0, &[*owner]),
@@ -130,7 +133,7 @@ impl From<Error> for Trouble {
             Error::Stopped(_) => (COSCATTER_STOPPED, 0, &[]),
             _ => (COSCATTER_INTERNAL, 0, &[]),
         };
-        let fault = error.fault().map_or(COSCATTER_FAULT_NONE, fault_code);
+        let fault = error.cause().map_or(COSCATTER_FAULT_NONE, fault_code);
         let rank = ranks.first().map_or(-1, |rank| rank.0 as i32);
         Trouble {
             failure: Failure { round, status, fault, rank },

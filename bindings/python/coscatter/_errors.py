@@ -35,6 +35,18 @@ class Cancelled(RoundFailed):
     """
 
 
+class StepFailed(Error):
+    """The step failed on every rank. It is no RoundFailed, since its calls may have changed their fields.
+
+    Put those back as they were before the step, or go back to a checkpoint. The world is still usable.
+    """
+
+    fault: str
+    """As for RoundFailed."""
+    is_restart: bool
+    """As for RoundFailed."""
+
+
 class InDoubt(Error):
     """The deadline passed, and the round may yet commit or fail. Ask `World.outcome`."""
 

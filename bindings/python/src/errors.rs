@@ -7,7 +7,7 @@ use pyo3::types::{PyString, PyTuple};
 
 pub(crate) fn raise(error: Error) -> PyErr {
     Python::attach(|py| {
-        if error.fault().is_some() {
+        if error.cause().is_some() {
             crate::cancelled::release(py);
         }
         exception(py, &error).map_or_else(|trouble| trouble, PyErr::from_value)
@@ -22,6 +22,7 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
     let (class, round, ranks): (&str, Option<&Round>, &[Rank]) = match error {
         Error::Failed { round, fault, .. } => ("RoundFailed", Some(round), fault.ranks()),
         Error::Cancelled { behind, fault } => ("Cancelled", Some(behind), fault.ranks()),
+        Error::StepFailed { round, fault, .. } => ("StepFailed", Some(round), fault.ranks()),
         Error::InDoubt { round, waiting_for } => ("InDoubt", Some(round), waiting_for),
         Error::Expired { round } => ("Expired", Some(round), &[]),
         Error::Lost { round, owner } => ("Lost", Some(round), &[*owner]),
@@ -37,7 +38,7 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
     let exception = py.import("coscatter._errors")?.call_method1(class, (error.to_string(),))?;
     exception.setattr("round", round.map_or(0, |round| round.0))?;
     exception.setattr("ranks", PyTuple::new(py, ranks.iter().map(|rank| rank.0))?)?;
-    if let Some(fault) = error.fault() {
+    if let Some(fault) = error.cause() {
         exception.setattr("fault", fault_name(fault))?;
         exception.setattr("is_restart", fault.is_restart())?;
     }

@@ -21,8 +21,8 @@ use std::time::{Duration, Instant};
 ///
 /// A field is a writeable array with any strides. It has the shape of this rank's box with its ghosts, or a row for each id,
 /// and then perhaps an axis of components. With several boxes it is a list of such arrays, and with none an array with no items.
-/// Each call is one round, for any number of fields of one dtype, and stores nothing.
-/// It changes the fields only if it raises nothing, so a call that failed can be made again.
+/// Each call is one round, or a part of the open step, for any number of fields, and stores nothing.
+/// It changes the fields only if it raises nothing, so outside a step a call that failed can be made again.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Halo {
     halo: coscatter::Halo,
@@ -93,7 +93,7 @@ impl Halo {
     fn exchange(&self, op: Option<Argument>, fields: &Bound<PyTuple>, keywords: Keywords) -> PyResult<()> {
         let py = fields.py();
         match self.arguments(op, fields, keywords)? {
-            Ok((halo, op, mut all)) => self.call(py, || halo.exchange(op, &mut all.0).map(drop)),
+            Ok((halo, ops, mut all)) => self.call(py, || halo.exchange(&ops, &mut all.0).map(drop)),
             Err(complaint) => {
                 let why = reason(py, &complaint)?;
                 let halo =
@@ -141,12 +141,11 @@ impl Halo {
         keywords: Keywords,
     ) -> PyResult<PendingHalo> {
         let (py, deadline) = (fields.py(), keywords.deadline_if_sound().or(self.deadline));
-        let stay = waiting::for_room(py, deadline, |patience| self.halo.await_dropped(patience))?;
         let open = match self.arguments(op, fields, keywords)? {
-            Ok((halo, op, mut all)) => self.call(py, || halo.begin_exchange(stay, Ok((op, &mut all.0)))),
+            Ok((halo, ops, mut all)) => self.call(py, || halo.begin_exchange(Ok((&ops, &mut all.0)))),
             Err(complaint) => {
                 let why = reason(py, &complaint)?;
-                self.call(py, || self.halo.begin_exchange(stay, Err(why)))
+                self.call(py, || self.halo.begin_exchange(Err(why)))
             }
         };
         let (state, fields) = (Mutex::new((Some(open?), Ok(()))), fields.clone().unbind());
@@ -160,12 +159,11 @@ impl Halo {
         op: Option<Argument>,
         fields: &Bound<'py, PyTuple>,
         keywords: Keywords,
-    ) -> PyResult<PyResult<(coscatter::Halo, Option<Op>, Fields<'py>)>> {
+    ) -> PyResult<PyResult<Arguments<'py>>> {
         let convert = || {
             let halo = self.halo.tag(keywords.tag()?);
             let halo = keywords.deadline()?.map(|deadline| halo.deadline(deadline)).unwrap_or(halo);
-            let op = op.map(|op| convert::op(&op.str()?.to_cow()?)).transpose()?;
-            Ok((halo, op, Fields::new(fields)?))
+            Ok((halo, op.map_or(Ok(vec![None]), |op| ops_of(op, fields))?, Fields::new(fields)?))
         };
         // Such arguments run no Python code, and so no signal handler. Listing those would take longer than a small round.
         let is_plain = keywords.tag.or(keywords.deadline).is_none()
@@ -176,6 +174,28 @@ impl Halo {
             _ => converted(fields.py(), convert),
         }
     }
+}
+
+/// The halo with a call's tag and deadline, the operation of all arrays or of each, and those arrays.
+type Arguments<'py> = (coscatter::Halo, Vec<Option<Op>>, Fields<'py>);
+
+/// One operation for all `fields`, or a list or a tuple with one for each. Each array of a field gets that field's.
+fn ops_of(op: Argument, fields: &Bound<PyTuple>) -> PyResult<Vec<Option<Op>>> {
+    let named = |name: Argument| match &*name.str()?.to_cow()? {
+        "fill" => Ok(None),
+        name => convert::op(name).map(Some),
+    };
+    if !op.is_instance_of::<PyList>() && !op.is_instance_of::<PyTuple>() {
+        return Ok(vec![named(op)?]);
+    } else if op.len()? != fields.len() {
+        return Err(usage(format!("it gave {} operations for {} fields", op.len()?, fields.len())));
+    }
+    let mut ops = Vec::new();
+    for (name, field) in op.try_iter()?.zip(fields) {
+        let arrays = field.cast::<PyList>().map_or(1, |list| list.len().max(1));
+        ops.extend(std::iter::repeat_n(named(&name?)?, arrays));
+    }
+    Ok(ops)
 }
 
 /// A call's arrays, and what keeps them in place.
@@ -232,6 +252,7 @@ impl Halo {
     /// Collective: merges each ghost into the cell that it stands for, or gives each copy of a shared node the total of all.
     ///
     /// A cell's own value is one of the terms, and a float sum is exact and rounded once. Ghosts stay as they are.
+    /// `op` may also be a list such as ["sum", "max", "fill"], with one for each field. The fields of one operation have one dtype.
     /// After `deadline` seconds it raises InDoubt, and Ctrl-C gives the round up in the same way: see `resume`.
     #[pyo3(signature = (op, *fields, tag = None, deadline = None))]
     fn combine<'py>(
@@ -255,7 +276,8 @@ impl Halo {
         self.exchange(None, fields, Keywords { tag, deadline, ..Keywords::default() })
     }
 
-    /// Collective: like `combine`, but returns at once. Bad arguments open a round too, whose `wait` raises RoundFailed.
+    /// Collective: like `combine`, but returns at once. Bad arguments open a round too, whose `wait` raises RoundFailed,
+    /// but they fail a step at once. Any number of calls may be open.
     ///
     /// It copies the values that leave, and `wait` merges them with those that the fields hold by then.
     /// So the caller may work on every cell meanwhile, but for nodes that other ranks hold too.
@@ -346,7 +368,7 @@ impl PendingHalo {
         self.poll(py, Some(convert::duration(patience)?))
     }
 
-    /// Changes the fields, once, if the round commits. Raises RoundFailed, or InDoubt after `deadline` seconds.
+    /// Changes the fields, once, if the round commits, or in a step when the values have come. Raises RoundFailed, or InDoubt after `deadline` seconds.
     ///
     /// After Ctrl-C the round is still open, and can be waited for again.
     #[pyo3(signature = (deadline = None))]
@@ -364,7 +386,6 @@ impl PendingHalo {
         if !round.is_open(py) {
             return waited;
         }
-        py.detach(|| round.state().and_then(|state| state.0.as_ref().map(coscatter::PendingHalo::set_aside)));
         if let Some(left) = round.left.upgrade() {
             lock(&left).push(this);
         }

@@ -25,6 +25,7 @@ mod read_only;
 mod results;
 mod round;
 mod single_value;
+mod step;
 #[cfg(not(target_arch = "arm"))]
 mod thread_exit;
 mod turns;
@@ -48,6 +49,7 @@ mod _native {
         pattern::Pattern,
         pending::Pending,
         results::{Commit, Scattered},
+        step::Step,
         world::World,
     };
 

@@ -16,6 +16,7 @@ use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call, Keywords};
+use crate::step::Step;
 use crate::waiting;
 use coscatter::{Element, Item, Op, Round, Stay, with_element};
 use pyo3::prelude::*;
@@ -315,7 +316,8 @@ impl World {
 
     /// Collective: merges the `values` of all ranks, item by item, and gives every rank the result, in the same shape.
     ///
-    /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two.
+    /// A float sum is exact, and rounded once. It stores nothing. A few values take one round, and many take two,
+    /// but in a step none of their own.
     /// The round that is in doubt has the outcome of the whole call. If that has committed, the other ranks
     /// have gone on, and this one has no values: do not call again alone. The same holds after Ctrl-C.
     #[pyo3(signature = (op, values, *, tag = None, deadline = None))]
@@ -328,6 +330,23 @@ impl World {
     ) -> PyResult<Py<PyAny>> {
         let (world, keywords) = (self.joined()?, Keywords { tag, deadline, ..Keywords::default() });
         self.unless_refused(op.py(), keywords, || allreduce(&world, op, values, keywords))?
+    }
+
+    /// Collective: opens a step, for a `with` block whose end commits it. The whole step is one round.
+    ///
+    /// Each call of a halo and each `allreduce` of this rank belongs to it meanwhile. Such a call waits only for the ranks whose
+    /// values it needs, and gives complete, exact values at once. They are not yet committed, however: if the step fails,
+    /// another rank may never get its own. So after StepFailed, put the fields back as they were before the step, and make it again.
+    /// Any other collective call raises UsageError meanwhile. The `deadline` is that of the commit.
+    #[pyo3(signature = (*, deadline = None))]
+    fn step(&self, py: Python<'_>, deadline: Option<Argument>) -> PyResult<Step> {
+        let keywords = Keywords { deadline, ..Keywords::default() };
+        let deadline = if deadline.is_some() {
+            self.unless_refused(py, keywords, || keywords.deadline())?
+        } else {
+            None
+        };
+        Ok(Step::new(self.joined()?.step().map_err(raise)?, deadline))
     }
 
     /// Collective: commits this rank's `items`, on its disk and its partner's, together with the scatters in `rounds`.

@@ -254,6 +254,11 @@ impl JobConfig {
         (self.outbox_bytes() / 4).clamp(4 << 10, 2 << 20)
     }
 
+    /// The most of a step's letter that is sent unasked. Steps take no credit, so the neighbours share its room.
+    pub fn letter_part_bytes(&self) -> usize {
+        (self.share(CREDIT) / 64).clamp(4 << 10, 256 << 10)
+    }
+
     /// What long turns take of the share for credit: the messages that a rank has admitted, and up to half for its merger's batch.
     pub fn long_turn_bytes(&self) -> usize {
         2 * self.share(1).max(self.ask_bytes())

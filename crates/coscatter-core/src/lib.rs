@@ -7,6 +7,8 @@
 mod blocks;
 pub mod halo;
 pub mod node;
+mod refusal;
+pub mod step;
 pub mod wire;
 
 pub use blocks::{AND_FOLLOWING, CheckpointIndex, Extent, Label};

@@ -9,14 +9,13 @@ use crate::on_demand::{Alarm, OnDemand};
 use crate::patterns::Patterns;
 use crate::restores::Restore;
 use crate::scenario::{FaultMix, Habits, Scenario};
+use crate::steps::Stepper;
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
 use coscatter_base::{BadInput, CommitState, Layout, Outcome, Rank, Record, Round, Spec, Time, mix};
-use coscatter_core::halo::Halo;
 use coscatter_core::node::{Answer, Call, Request, Ticket};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -38,7 +37,7 @@ struct Open {
     receipt: Arc<()>,
     /// That of a gather. It must be right if the round commits, also after the call was in doubt.
     output: Option<Output>,
-    halo: Option<Rc<Halo>>,
+    stepper: Option<Stepper>,
     is_close: bool,
     /// It is an unstored scatter and the last call, so a commit must bring its block, also after it was in doubt.
     is_owed_block: bool,
@@ -69,7 +68,7 @@ pub struct Caller {
     errands: BTreeMap<Ticket, Errand>,
     tickets: u64,
     patterns: Patterns,
-    halo: halos::Kept,
+    halos: halos::Kept,
     busy_until: Time,
     deadline: Option<Time>,
     /// Its close ended in doubt, though it had set no deadline.
@@ -143,10 +142,15 @@ impl Caller {
         if !self.has_joined || now < self.busy_until {
             return Ok(());
         }
+        if self.go_on_with_step(around)? {
+            return Ok(());
+        }
+        let is_in_step = self.open.iter().flat_map(|open| &open.stepper).any(Stepper::is_calling);
         let in_doubt = self.open.front().is_some_and(|open| open.ticket.is_none());
         // A program may also go on without asking how a round in doubt ended.
         let most_open = habits.depth + usize::from(in_doubt && around.agenda.rng.one_in(3));
-        let may_call = !self.is_resting && habits.rest_after.is_none_or(|last| self.next <= last);
+        let may_call =
+            !self.is_resting && !is_in_step && habits.rest_after.is_none_or(|last| self.next <= last);
         if may_call && self.open.len() < most_open && !self.open.iter().any(|open| open.is_close) {
             self.begin(around);
             let pause = around.agenda.rng.any_scale(habits.think / 64);
@@ -160,6 +164,31 @@ impl Caller {
             self.wait(around, 0)?;
         }
         Ok(())
+    }
+
+    /// Makes the next call of the open step, and says so, unless it must wait.
+    fn go_on_with_step(&mut self, around: &mut Surroundings) -> Result<bool> {
+        let Some(Open { ticket, answer, behind, stepper: Some(stepper), .. }) = self.open.back_mut() else {
+            return Ok(false);
+        };
+        if answer.is_some() || behind.is_some() {
+            stepper.stop();
+        }
+        let Some(ticket) = ticket.filter(|_| stepper.is_calling()) else { return Ok(false) };
+        let request = stepper
+            .act(&mut self.halos)
+            .or_else(|wrong| if around.judge.checks_answers() { Err(wrong) } else { Ok(None) })?;
+        let Some(request) = request else { return Ok(false) };
+        self.requests.push(Request::InStep(ticket, request));
+        let (rng, rarely) = (&mut around.agenda.rng, 40 * around.scenario.size() as u32);
+        let dawdles = around.habits.dawdle && rng.one_in(rarely);
+        let pause = if dawdles {
+            rng.up_to(3 * around.scenario.timeout)
+        } else {
+            rng.any_scale(around.habits.think / 64)
+        };
+        self.compute(around.agenda, pause);
+        Ok(true)
     }
 
     fn compute(&mut self, agenda: &mut Agenda, time: Duration) {
@@ -177,7 +206,7 @@ impl Caller {
         // One blunder is a scatter that differs from the others' gather in nothing else.
         let is_gather = !is_close && around.judge.shape(round).is_gather;
         let scatters_instead = is_gather && blunder == Some(3) && rng.bool();
-        let (blunder, mut output, mut halo) = (blunder.filter(|_| !scatters_instead), None, None);
+        let (blunder, mut output, mut stepper) = (blunder.filter(|_| !scatters_instead), None, None);
         let (call, submission) = if is_close {
             (Call::Close, Submission::Close)
         } else if blunder == Some(0) {
@@ -186,10 +215,10 @@ impl Caller {
             && around.judge.checkpoints.until.is_none_or(|it| round <= it)
         {
             self.checkpoint(around, blunders, receipt.clone())
-        } else if let Some(plan) = &around.judge.shape(round).halo {
-            let (call, batch, used) = plan.call(around.scenario, self.rank, &mut self.halo);
-            halo = Some(used);
-            (call, Submission::Scatter(around.judge.shape(round).spec, batch))
+        } else if let Some(plan) = around.judge.shape(round).plan.as_ref().filter(|_| blunder != Some(3)) {
+            let (begun, call, digest) = Stepper::begin(plan, self.rank, (rng, blunders), &mut self.halos);
+            stepper = Some(begun);
+            (call, digest.map_or(Submission::BadInput, Submission::Step))
         } else if is_gather && !scatters_instead {
             let lent = (receipt.clone(), output.insert(Output::default()).clone());
             self.gather((around.scenario, &around.judge.shape(round), round), rng, blunder, lent)
@@ -228,7 +257,8 @@ impl Caller {
         let is_owed_block = matches!(&submission, Submission::Scatter(spec, _) if spec.is_unstored);
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();
-        let may_defer = around.scenario.defers && !matches!(call, Call::Close | Call::Refuse(_));
+        let may_defer =
+            around.scenario.defers && stepper.is_none() && !matches!(call, Call::Close | Call::Refuse(_));
         let call = if may_defer && !rng.one_in(4) { Call::Deferred(Box::new(|_| call)) } else { call };
         self.requests.push(Request::Begin(ticket, call));
         self.open.push_back(Open {
@@ -238,7 +268,7 @@ impl Caller {
             answer: None,
             receipt,
             output,
-            halo,
+            stepper,
             is_close,
             is_owed_block,
             behind: None,
@@ -326,6 +356,7 @@ impl Caller {
         match answer {
             Answer::InDoubt(its, _) => {
                 self.open[at].ticket = None;
+                self.open[at].stepper.iter_mut().for_each(Stepper::stop);
                 self.is_abandoned |= !gave_up;
                 ensure!(its == round, "promise 6: rank {rank}'s call for round {round} became round {its}");
                 ensure!(
@@ -335,21 +366,20 @@ impl Caller {
                 return Ok(());
             }
             Answer::Committed { record, block, .. } => {
-                let halo = self.open.remove(at).and_then(|open| open.halo);
+                let stepper = self.open.remove(at).and_then(|open| open.stepper);
+                ensure!(stepper.is_none(), "promise 5: rank {rank}'s step has committed as {record:?}");
                 self.think(around, round);
                 ensure!(
                     record.round == round,
                     "promise 6: rank {rank}'s call for round {round} gave {record:?}"
                 );
                 around.judge.block(rank, &record, block.as_deref())?;
-                if let Some((halo, block)) = halo.zip(block) {
-                    around.judge.shape(round).halo.iter().try_for_each(|it| it.check(rank, &halo, &block))?;
-                }
             }
             Answer::Gathered(its, _) => {
                 let is_owed = self.open[at].is_owed_block;
                 ensure!(!is_owed, "promise 23: rank {rank} is not given its unstored round {round}");
-                let output = self.open.remove(at).and_then(|open| open.output);
+                let Open { output, stepper, .. } = self.open.remove(at).expect("it is open");
+                stepper.into_iter().try_for_each(Stepper::commit)?;
                 self.think(around, round);
                 let fits = its == round
                     && matches!(self.commit_state.outcome(its), Some(Outcome::Gathered(_)) | None);

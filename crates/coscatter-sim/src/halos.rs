@@ -1,4 +1,4 @@
-//! Rounds of halos. The judge sees each as the scatter that serves it, and the fields are checked here.
+//! The meshes of halos, and their fields before a call and after it.
 //!
 //! The answer is worked out cell by cell, with none of a halo's schedules.
 
@@ -6,27 +6,27 @@ use crate::agenda::Draw;
 use crate::grids;
 use crate::reference::{self, Batch};
 use crate::scenario::Scenario;
-use anyhow::{Result, anyhow, ensure};
-use coscatter_base::{Host, Layout, Op, Order, Rank, Round, Spec, mix};
-use coscatter_core::halo::{FieldMut, Fields, Halo, Lists, Parts, Rendezvous};
-use coscatter_core::node::Call;
-use coscatter_data::combine::Block;
+use coscatter_base::{Layout, Op, Order, Rank, Spec, mix};
+use coscatter_core::halo::{FieldMut, Halo, Lists, Parts, Rendezvous};
 use fastrand::Rng;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 
-/// So many rounds in a row have the same mesh.
-const ROUNDS_A_MESH: u64 = 10;
+/// The spec of a plain round, whether that is a gather, and a way to draw the values of so many of its cells.
+pub type Values = (Spec, bool, Box<dyn Fn(usize, &mut Rng) -> Vec<u64>>);
 
-enum Mesh {
+/// The halos that a caller keeps, by the numbers of their meshes.
+pub type Kept = BTreeMap<u64, Rc<Halo>>;
+
+pub enum Mesh {
     Grid(Layout, Vec<u64>),
     /// By rank: its nodes.
     Nodes(Vec<Vec<u64>>),
 }
 
 impl Mesh {
-    fn draw(rng: &mut Rng, scenario: &Scenario) -> Mesh {
+    pub fn draw(rng: &mut Rng, scenario: &Scenario) -> Mesh {
         let ranks = scenario.size();
         let cells = rng.u64(1..=300 * ranks as u64);
         if rng.one_in(3) {
@@ -40,7 +40,7 @@ impl Mesh {
         Mesh::Grid(grid, ghosts)
     }
 
-    fn halo(&self, rank: usize) -> Halo {
+    pub fn halo(&self, rank: usize) -> Halo {
         let nodes = match self {
             Mesh::Grid(grid, ghosts) => return Halo::of_grid(grid, rank, ghosts, grid.periods()).unwrap(),
             Mesh::Nodes(nodes) => nodes,
@@ -87,43 +87,28 @@ impl Mesh {
     }
 }
 
-/// What all ranks' calls of one round share.
-pub struct HaloRound {
-    mesh: Mesh,
-    mesh_number: u64,
+/// The fields that all ranks give one operation.
+pub struct Fields {
     /// None for a fill. The spec is that of a scatter which would give the totals.
-    op: Option<Op>,
+    pub op: Option<Op>,
     spec: Spec,
     /// By rank: the cells of each of its arrays.
     lengths: Vec<Vec<usize>>,
-    /// By rank: the bits of its field, before the round and after it.
-    fields: Vec<[Vec<u64>; 2]>,
+    /// By rank: the bits of its field, before the call and after it.
+    bits: Vec<[Vec<u64>; 2]>,
 }
 
-/// The halo that a caller keeps, and the number of its mesh.
-pub type Kept = Option<(u64, Rc<Halo>)>;
-
-impl HaloRound {
-    /// A halo's round with the operation, the type and the `values` of a plain one, and the spec and layout of the scatter
-    /// that serves it. A gather becomes a fill.
-    pub fn draw(
-        scenario: &Scenario,
-        round: Round,
-        (spec, is_gather): (Spec, bool),
-        values: impl Fn(usize, &mut Rng) -> Vec<u64>,
-    ) -> (HaloRound, Spec, Layout) {
-        let (mesh_number, width) = (round.0 / ROUNDS_A_MESH, spec.components as usize);
-        let mesh = Mesh::draw(&mut Rng::with_seed(mix(scenario.seed) ^ mesh_number), scenario);
+impl Fields {
+    /// A gather becomes a fill.
+    pub fn draw(mesh: &Mesh, ranks: usize, rng: &mut Rng, (spec, is_gather, values): Values) -> Fields {
         let op = (!is_gather || matches!(mesh, Mesh::Nodes(_))).then_some(spec.op);
-        let (rng, places) = (
-            &mut Rng::with_seed(scenario.seed ^ mix(round.0)),
-            Vec::from_iter((0..scenario.size()).map(|rank| mesh.places(rank))),
-        );
+        let (width, places) =
+            (spec.components as usize, Vec::from_iter((0..ranks).map(|rank| mesh.places(rank))));
         let lengths = places.iter().map(|arrays| arrays.iter().map(Vec::len).collect()).collect();
         let places = Vec::from_iter(places.iter().map(|arrays| arrays.concat()));
         let before = Vec::from_iter(places.iter().map(|its| values(its.len(), rng)));
         let mut terms = Batch { cells: Vec::new(), bits: Vec::new(), first_index: 0 };
-        let mut sources = std::collections::BTreeMap::<u64, Vec<&[u64]>>::new();
+        let mut sources = BTreeMap::<u64, Vec<&[u64]>>::new();
         for (place, bits) in places.iter().flatten().zip(before.iter().flat_map(|it| it.chunks(width))) {
             if let Some((cell, _)) = place.filter(|&(_, is_ghost)| op.is_some() || !is_ghost) {
                 terms.cells.push(cell);
@@ -142,63 +127,41 @@ impl HaloRound {
         let both = |(places, bits): (&Vec<_>, &Vec<u64>)| {
             [bits.clone(), places.iter().zip(bits.chunks(width)).flat_map(after).collect()]
         };
-        let round = HaloRound {
-            mesh,
-            mesh_number,
-            op,
-            spec,
-            lengths,
-            fields: places.iter().zip(&before).map(both).collect(),
-        };
-        let (Call::Patterned { spec, pattern, .. }, ..) = round.call(scenario, Rank(0), &mut None) else {
-            unreachable!("a halo has a pattern")
-        };
-        (round, spec, pattern.layout().clone())
+        Fields { op, spec, lengths, bits: places.iter().zip(&before).map(both).collect() }
     }
 
-    /// A rank's call, its writes as the judge should see them, and the halo that has made it.
-    pub fn call(&self, scenario: &Scenario, rank: Rank, kept: &mut Kept) -> (Call, Arc<Batch>, Rc<Halo>) {
-        kept.take_if(|it| it.0 != self.mesh_number);
-        let halo = &kept.get_or_insert_with(|| (self.mesh_number, self.mesh.halo(rank.index()).into())).1;
-        let ((call, cells), _) = self.with_fields(rank, halo, |fields| {
-            let job = (&scenario.job_config, Host(scenario.places[rank.index()] as u32));
-            (halo.call(job, fields, self.spec.tag).unwrap(), halo.writes(fields).unwrap().1)
-        });
-        let Call::Patterned { input, .. } = &call else { unreachable!("a halo has a pattern") };
-        let bits = bytemuck::pod_collect_to_vec(input.writes().values.bytes());
-        (call, Arc::new(Batch { cells, bits, first_index: 0 }), halo.clone())
+    pub fn due(&self, rank: Rank) -> &[u64] {
+        &self.bits[rank.index()][1]
     }
 
-    /// Checks what the `block` of the committed round makes of a rank's fields.
-    pub fn check(&self, rank: Rank, halo: &Halo, block: &Block) -> Result<()> {
-        let block = block.values()?;
-        let apply =
-            |fields: &mut Fields| halo.scratch(fields).map(|scratch| halo.apply(fields, block, scratch));
-        let (applied, bits) = self.with_fields(rank, halo, apply);
-        applied.map_err(|lacking| anyhow!("{lacking:?}"))?;
-        let wrong = bits.iter().zip(&self.fields[rank.index()][1]).position(|(found, due)| found != due);
-        ensure!(wrong.is_none(), "promise 30: value {wrong:?} of rank {rank}'s fields is wrong");
-        Ok(())
+    /// The memory of a rank's fields before the call.
+    pub fn bytes(&self, rank: Rank) -> Vec<u8> {
+        self.bits[rank.index()][0]
+            .iter()
+            .flat_map(|it| it.to_le_bytes().into_iter().take(self.spec.ty.bytes()))
+            .collect()
     }
 
-    /// Lends a rank's values as interleaved fields, one for each operand of a cell. Also gives their bits afterwards.
-    fn with_fields<R>(&self, rank: Rank, halo: &Halo, work: impl FnOnce(&mut Fields) -> R) -> (R, Vec<u64>) {
-        let (Spec { op, ty, components, .. }, before) = (self.spec, &self.fields[rank.index()][0]);
+    /// The inverse of [`bytes`](Self::bytes).
+    pub fn bits(&self, bytes: &[u8]) -> impl Iterator<Item = u64> {
+        bytes
+            .chunks(self.spec.ty.bytes())
+            .map(|value| value.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte)))
+    }
+
+    /// Lends that memory as interleaved fields, one for each operand of a cell.
+    pub fn arrays<'a>(&self, rank: Rank, bytes: &'a mut [u8]) -> Vec<FieldMut<'a>> {
+        let Spec { op, ty, components, .. } = self.spec;
         let (width, parts) = (components as usize, op.operand_entries());
         let item = if op.takes_pairs() { Parts::Located } else { Parts::Plain };
-        let mut bytes =
-            Vec::from_iter(before.iter().flat_map(|it| it.to_le_bytes().into_iter().take(ty.bytes())));
         let (first, stride, mut fields) = (bytes.as_mut_ptr(), width * ty.bytes(), Vec::new());
         for mut next in (0..width).step_by(parts).map(|nth| first.wrapping_add(nth * ty.bytes())) {
             for &cells in &self.lengths[rank.index()] {
-                // SAFETY: all items lie in `bytes`, which is not used until the fields have been dropped.
+                // SAFETY: all items lie in `bytes`, which the fields borrow.
                 fields.push(unsafe { FieldMut::from_raw(next, (ty, item), vec![(cells, stride as isize)]) });
                 next = next.wrapping_add(cells * stride);
             }
         }
-        let result = work(&mut halo.check(self.op, &mut fields).unwrap());
-        drop(fields);
-        let bits = |value: &[u8]| value.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-        (result, bytes.chunks(ty.bytes()).map(bits).collect())
+        fields
     }
 }

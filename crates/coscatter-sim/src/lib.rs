@@ -23,6 +23,7 @@ mod restores;
 mod scenario;
 pub mod scenarios;
 mod spin;
+mod steps;
 mod trace;
 mod umpire;
 mod workload;

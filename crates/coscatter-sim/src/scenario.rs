@@ -96,6 +96,9 @@ pub struct Options {
     /// Makes every round one of ghost cells or shared nodes
     #[arg(long)]
     pub halos: bool,
+    /// Makes half of the rounds steps of halos and allreduces, and a quarter lone halos
+    #[arg(long)]
+    pub steps: bool,
     /// Has most callers make their writes on demand, with delays
     #[arg(long)]
     pub on_demand: bool,
@@ -193,6 +196,7 @@ pub struct Scenario {
     pub more_operations: bool,
     pub has_patterns: bool,
     pub has_halos: bool,
+    pub has_steps: bool,
     pub read_once: bool,
     pub defers: bool,
     pub several_boxes: bool,
@@ -258,6 +262,7 @@ impl Scenario {
             more_operations: options.more_operations,
             has_patterns: options.patterns,
             has_halos: options.halos,
+            has_steps: options.steps,
             read_once: options.read_once,
             defers: options.deferred,
             several_boxes: options.several_boxes,

@@ -2,9 +2,10 @@
 
 use crate::agenda::Draw;
 use crate::grids;
-use crate::halos::HaloRound;
+use crate::halos;
 use crate::reference::Batch;
 use crate::scenario::{Inputs, Scenario};
+use crate::steps::Plan;
 use bytemuck::{Pod, cast_slice};
 use coscatter_base::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
@@ -36,7 +37,8 @@ pub struct Shape {
     pub spec: Spec,
     pub layout: Layout,
     pub is_gather: bool,
-    pub halo: Option<Arc<HaloRound>>,
+    /// If the round is a step or a lone halo.
+    pub plan: Option<Arc<Plan>>,
     /// Where some of the writes pile up, and how many in a hundred.
     hot: Range<u64>,
     hot_percent: u32,
@@ -66,21 +68,30 @@ impl Shape {
             writes: writes..writes + 1,
             is_lopsided: false,
             counts: BTreeMap::new(),
-            halo: None,
+            plan: None,
         }
     }
 
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
         let mut shape = Shape::stored(scenario, round);
-        if scenario.has_halos {
-            let values = |count, rng: &mut Rng| shape.with_values(vec![0; count], rng).bits;
-            let (halo, spec, layout) =
-                HaloRound::draw(scenario, round, (shape.spec, shape.is_gather), values);
-            return Shape { spec, layout, is_gather: false, halo: Some(halo.into()), ..shape };
+        let kind = scenario.has_steps.then(|| mix(mix(scenario.seed ^ 1) ^ round.0) % 4);
+        let plan = match kind {
+            Some(0 | 1) => Some(Plan::step(scenario, round, |other| Shape::stored(scenario, other).values())),
+            _ if scenario.has_halos || kind == Some(2) => {
+                Some(Plan::lone(scenario, round, shape.clone().values()))
+            }
+            _ => None,
+        };
+        if let Some(plan) = plan {
+            return Shape { is_gather: false, plan: Some(plan.into()), ..shape };
         }
         shape.spec.is_unstored =
             !shape.is_gather && mix(mix(scenario.seed) ^ !round.0) % 100 < scenario.unstored_percent;
         shape
+    }
+
+    fn values(self) -> halos::Values {
+        (self.spec, self.is_gather, Box::new(move |count, rng| self.with_values(vec![0; count], rng).bits))
     }
 
     fn stored(scenario: &Scenario, round: Round) -> Shape {
@@ -149,7 +160,7 @@ impl Shape {
             writes: if is_large { writes / 2 } else { 0 }..writes + 1,
             is_lopsided: scenario.inputs == Inputs::Lopsided,
             counts: BTreeMap::new(),
-            halo: None,
+            plan: None,
         }
     }
 

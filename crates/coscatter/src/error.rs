@@ -24,13 +24,26 @@ pub enum Error {
     /// The call was begun behind a round that failed, and never became a round.
     ///
     /// This gives the failure, as `Failed` does: the next call is the round after the failed one, on every rank.
-    /// So go back to the failed round's step, also if that round has not been waited for.
+    /// So go back to the failed round's call, also if that round has not been waited for.
     #[error("the call was cancelled, because it was begun behind round {behind}, which failed: {fault}")]
     Cancelled {
         /// The round that failed.
         behind: Round,
         /// Why it did.
         fault: Fault,
+    },
+    /// The [step](crate::World::step) failed on every rank, or was begun behind a round that failed.
+    ///
+    /// Its calls may have changed their fields, and on other ranks more or fewer of them may have. So go back to a copy
+    /// from before the step, or to a checkpoint. [`fault`](Error::fault) gives nothing, so that no loop which only calls again takes this.
+    #[error("the step failed in round {round}{}: {fault}; first put back the fields that the step has changed", on_host(.host))]
+    StepFailed {
+        /// The round that failed.
+        round: Round,
+        /// Why. Every rank hears the same.
+        fault: Fault,
+        /// The host of the first rank to blame, or empty.
+        host: String,
     },
     /// The deadline passed, or a `close` can't learn its outcome. The round has not failed: it may yet commit, or have committed.
     #[error(
@@ -145,6 +158,12 @@ impl Error {
             Error::Failed { fault, .. } | Error::Cancelled { fault, .. } => Some(fault),
             _ => None,
         }
+    }
+
+    /// The same, or that of a `StepFailed`.
+    #[doc(hidden)] // For the bindings, whose errors have classes of their own.
+    pub fn cause(&self) -> Option<&Fault> {
+        if let Error::StepFailed { fault, .. } = self { Some(fault) } else { self.fault() }
     }
 
     pub(crate) fn from_io(doing: impl Display, error: impl Display) -> Error {

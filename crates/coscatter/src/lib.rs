@@ -18,7 +18,7 @@
 //! # Guarantees
 //!
 //! - **All or nothing.** Each collective call is a numbered *round*. It commits on every rank or
-//!   fails on every rank, with the same [`Fault`]. Rounds are decided in order.
+//!   fails on every rank, with the same [`Fault`]. Rounds are decided in order. Many halos can be one round: see [`World::step`].
 //! - **One answer.** Every write counts once. A float sum is the exact sum, rounded once, so it has
 //!   the same bits for any number of ranks, any route and any retry.
 //! - **No guesses.** A rank that cannot know an outcome waits, or at its deadline is told
@@ -59,6 +59,7 @@ pub use api::pending::Pending;
 #[doc(hidden)]
 pub use api::pending::Stay;
 pub use api::scattered::{Commit, Scattered};
+pub use api::step::Step;
 #[doc(hidden)]
 pub use api::untyped::{Reading, TakenType};
 pub use api::world::World;

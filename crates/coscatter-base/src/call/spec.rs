@@ -86,27 +86,36 @@ impl Type {
     }
 }
 
-/// What a halo's caller has asked for. The scatter that serves it only moves bits.
+/// What a halo's caller has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HaloSpec {
-    /// None for a fill.
-    pub op: Option<Op>,
-    /// The type of the fields.
+    /// The [`bit`](Self::bit) of each of its operations.
+    pub ops: u16,
+    /// The type of the first operation's fields.
     pub ty: Type,
     /// The values that a cell has in all fields together.
     pub width: u32,
-    /// A digest of which of those values are parts of complex or located items. It is 0 if none is.
-    pub pairs: u32,
+    /// A digest of which of those values are parts of complex or located items, and of which belong to which
+    /// operation. It is 0 for plain numbers under one operation.
+    pub items: u32,
+}
+
+impl HaloSpec {
+    /// That of an operation, or without one of a fill.
+    pub fn bit(op: Option<Op>) -> u16 {
+        1 << op.map_or(Op::ALL.len(), |op| op as usize)
+    }
 }
 
 impl std::fmt::Display for HaloSpec {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let verb = self.op.map_or("fill".to_owned(), |op| format!("{op:?}"));
-        write!(f, "halo {verb} of {} {:?} a cell", self.width, self.ty)?;
-        if self.pairs == 0 {
-            Ok(())
-        } else {
-            write!(f, " in complex or located items (digest {:x})", self.pairs)
+        let ops = Op::ALL.map(Some).into_iter().chain([None]).filter(|&op| self.ops & HaloSpec::bit(op) != 0);
+        let verbs = Vec::from_iter(ops.map(|op| op.map_or("fill".to_owned(), |op| format!("{op:?}"))));
+        write!(f, "halo {} of {} {:?} a cell", verbs.join(" and "), self.width, self.ty)?;
+        match (self.items, verbs.len()) {
+            (0, _) => Ok(()),
+            (digest, 1) => write!(f, " in complex or located items (digest {digest:x})"),
+            (digest, _) => write!(f, " (digest {digest:x} of the fields for each)"),
         }
     }
 }
@@ -120,7 +129,7 @@ pub enum Pairs {
     Located,
 }
 
-/// A call that the library builds from unstored scatters and gathers of plain numbers.
+/// A call that the library builds from letters, or from unstored scatters and gathers of plain numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)] // They are named after the calls.
 pub enum Collective {
@@ -133,6 +142,11 @@ pub enum Collective {
     WantsCheckpoint,
     /// It goes with a plain gather of its parts, which is all that Rust has.
     GatherOf(Pairs),
+    /// With a digest of its calls.
+    Step {
+        calls: u64,
+        digest: u64,
+    },
 }
 
 /// The call that a round serves. Different calls can make the very same round, so ranks compare this too.
@@ -156,14 +170,11 @@ impl Purpose {
     /// It leaves out the shape and the pairs, in which the ranks of a round may differ.
     fn words(self) -> Option<[u64; 4]> {
         Some(match self.call {
-            Collective::Halo(it) => {
-                [0, it.op.map_or(u64::MAX, |op| op as u64), it.ty as u64, it.width.into()]
-            }
             Collective::Allreduce { values } => [1, values, 0, 0],
             Collective::Shared => [2; 4],
             Collective::Grid => [3; 4],
             Collective::WantsCheckpoint => [4; 4],
-            Collective::GatherOf(_) => return None,
+            Collective::GatherOf(_) | Collective::Halo(_) | Collective::Step { .. } => return None,
         })
     }
 }
@@ -173,6 +184,7 @@ impl std::fmt::Display for Purpose {
         match self.call {
             Collective::Halo(halo) => halo.fmt(f),
             Collective::Allreduce { values } => write!(f, "allreduce of {values} value(s)"),
+            Collective::Step { calls, digest } => write!(f, "step of {calls} call(s) (digest {digest:x})"),
             Collective::Shared => f.write_str("shared"),
             Collective::Grid => f.write_str("grid"),
             Collective::WantsCheckpoint => f.write_str("wants_checkpoint"),
@@ -239,11 +251,6 @@ impl Spec {
     /// components, and opened it as either.
     pub fn unmarked_digest(layout_digest: u64) -> u64 {
         layout_digest ^ 1
-    }
-
-    /// What the halo that it serves was asked for, if it serves one.
-    pub fn halo(&self) -> Option<HaloSpec> {
-        if let Collective::Halo(halo) = self.purpose?.call { Some(halo) } else { None }
     }
 
     /// Whether the operation applies to the type and to cells of so many components.

@@ -1,6 +1,6 @@
 //! The halo of a grid, from its layout alone: each box is grown, shifted by whole periods, and intersected with the others.
 //!
-//! Invariant: every rank walks all overlaps in the same order, and so gives each the same slots.
+//! Invariant: every rank walks all overlaps in the same order, so two ranks agree on the order of the cells that they trade.
 
 use super::Halo;
 use super::fields::Shape;
@@ -10,6 +10,7 @@ use crate::node::Refusal;
 use coscatter_base::{Cuboid, GridError, Layout, Order, mix, try_collect, try_push};
 use coscatter_data::combine::NoMemory;
 use std::array::from_fn;
+use std::collections::BTreeMap;
 use std::iter::once;
 
 /// An axis may have so many layers even if it has fewer cells, as in a 3-D code that is run on a plane.
@@ -81,28 +82,33 @@ impl Halo {
 impl Padding {
     /// Those of a combine and of a fill.
     fn schedules(&self, rank: usize) -> Result<[Schedule; 2], NoMemory> {
-        let mut schedules: [Builder; 2] = Default::default();
-        for schedule in &mut schedules {
-            schedule.slots = try_collect(std::iter::repeat_n(0, self.layout.ranks()))?;
-        }
-        let first_box = self.boxes.partition_point(|it| it.0 < rank);
+        // By the other rank: whether this one has the ghosts, its box, and where they or their cells begin in that.
+        let (first_box, mut parts) =
+            (self.boxes.partition_point(|it| it.0 < rank), BTreeMap::<_, Vec<_>>::new());
         for nth in 0..self.boxes.len() {
             for Overlap { ghost, owned, extents } in self.overlaps(nth)? {
-                let cells: u64 = extents.iter().product();
-                for (schedule, (from, to)) in schedules.iter_mut().zip([(ghost, owned), (owned, ghost)]) {
-                    let receiver = self.boxes[to.0].0;
-                    let slots = schedule.slots[receiver]..schedule.slots[receiver] + cells;
-                    schedule.slots[receiver] = slots.end;
-                    if self.boxes[from.0].0 == rank {
-                        try_push(&mut schedule.targets, (receiver, slots))?;
-                        reserve(&mut schedule.sends, cells as usize)?;
-                        schedule.sends.extend(self.points(from.0 - first_box, from.1, extents));
+                for (has_ghosts, own, other) in [(true, ghost, owned), (false, owned, ghost)] {
+                    if self.boxes[own.0].0 == rank {
+                        try_push(
+                            parts.entry(self.boxes[other.0].0).or_default(),
+                            (has_ghosts, own, extents),
+                        )?;
                     }
                 }
             }
         }
         // What a rank sends in one direction is, in the same order, what its slots stand for in the other.
-        let [mut combine, mut fill] = schedules;
+        let [mut combine, mut fill]: [Builder; 2] = Default::default();
+        for (other, parts) in parts {
+            let before = [combine.sends.len(), fill.sends.len()];
+            for (has_ghosts, (nth, start), extents) in parts {
+                let sends = if has_ghosts { &mut combine.sends } else { &mut fill.sends };
+                reserve(sends, extents.iter().product::<u64>() as usize)?;
+                sends.extend(self.points(nth - first_box, start, extents));
+            }
+            combine.close(other, fill.sends.len() - before[1])?;
+            fill.close(other, combine.sends.len() - before[0])?;
+        }
         receive(&mut combine, &fill.sends)?;
         (0..).zip(&combine.sends).try_for_each(|(slot, &ghost)| fill.receive(once(ghost), once(slot)))?;
         Ok([combine.finish(false)?, fill.finish(false)?])

@@ -14,13 +14,11 @@ use coscatter_data::combine::NoMemory;
 /// By rank: the words for it, or from it.
 pub type Lists = Vec<Vec<u64>>;
 
-/// One rank's part in finding who shares what. Between two of its steps, the caller has all ranks exchange their [`Lists`].
+/// One rank's part in finding who shares what. Between two of its calls, the caller has all ranks exchange their [`Lists`].
 pub struct Rendezvous {
     ranks: usize,
     /// Each node's id and place, in that order.
     nodes: Vec<[u64; 2]>,
-    /// By rank: the copies that go to it, and the first slot of those that come from it.
-    neighbours: Vec<[u64; 2]>,
     schedule: Option<Schedule>,
 }
 
@@ -39,7 +37,7 @@ impl Rendezvous {
             let home = &mut lists[(mix(copies[0][0]) % ranks as u64) as usize];
             push(home, copies[0][0]).and(push(home, copies.len() as u64))?;
         }
-        Ok((Rendezvous { ranks, nodes, neighbours: Vec::new(), schedule: None }, lists))
+        Ok((Rendezvous { ranks, nodes, schedule: None }, lists))
     }
 
     /// Whether both were begun with the same ids.
@@ -65,7 +63,7 @@ impl Rendezvous {
         Ok(lists)
     }
 
-    /// Gives the neighbours their slots. The lists tell each rank where its own begin, how many there are in all, and a digest.
+    /// Gives the neighbours their slots. The lists tell each rank a digest of what this one shares.
     pub fn allot(&mut self, introductions: Lists) -> Result<Lists, NoMemory> {
         let mut shared = vec![Vec::new(); self.ranks];
         for &[id, holder] in introductions.iter().flat_map(|list| list.as_chunks().0) {
@@ -74,18 +72,22 @@ impl Rendezvous {
         drop(introductions);
         let point = |node: &[u64; 2]| Point { array: 0, at: [node[1] as u32, 0, 0] };
         let mut schedule = Builder::default();
-        let (mut slots, sends, mut digest) = (Vec::new(), &mut schedule.sends, 0);
-        for mut ids in shared {
-            let (sent, first_slot) = (sends.len(), slots.len());
+        let (mut slots, mut digest) = (Vec::new(), 0);
+        for (rank, mut ids) in shared.into_iter().enumerate() {
+            let first_slot = slots.len();
             ids.sort_unstable();
             for [id, copies] in ids {
-                with_id(&self.nodes, id).iter().try_for_each(|node| push(sends, point(node)))?;
+                with_id(&self.nodes, id)
+                    .iter()
+                    .try_for_each(|node| push(&mut schedule.sends, point(node)))?;
                 (slots.len() as u64..)
                     .take(copies as usize)
                     .try_for_each(|slot| push(&mut slots, [id, slot]))?;
                 digest = mix(digest ^ id).wrapping_add(copies);
             }
-            self.neighbours.push([(sends.len() - sent) as u64, first_slot as u64]);
+            if slots.len() > first_slot {
+                schedule.close(rank, slots.len() - first_slot)?;
+            }
             digest = mix(digest).wrapping_add(1);
         }
         slots.sort_unstable();
@@ -105,20 +107,15 @@ impl Rendezvous {
             schedule.receive(leading(&self.nodes[start..], id).iter().map(point), theirs)?;
         }
         self.schedule = Some(schedule.finish(true)?);
-        Ok(self.neighbours.iter().map(|it| vec![it[1], slots.len() as u64, digest]).collect())
+        Ok(vec![vec![digest]; self.ranks])
     }
 
     /// Its digest is of what all ranks share, so that no round mixes two halos whose slots mean different nodes.
     ///
     /// It takes the lists of all ranks in a row.
-    pub fn finish(self, mut allotments: impl Iterator<Item = u64>) -> Halo {
-        let (mut digest, mut schedule) = (0, self.schedule.expect("the slots have been allotted"));
-        for (rank, [copies, _]) in self.neighbours.into_iter().enumerate() {
-            let allotted = [(); 3].map(|()| allotments.next().unwrap_or_default());
-            schedule.targets.extend((copies > 0).then_some((rank, allotted[0]..allotted[0] + copies)));
-            schedule.slots.push(allotted[1]);
-            digest = mix(digest ^ allotted[2]);
-        }
+    pub fn finish(self, digests: impl Iterator<Item = u64>) -> Halo {
+        let digest = digests.fold(0, |all, digest| mix(all ^ digest));
+        let schedule = self.schedule.expect("the slots have been allotted");
         let shape = Shape { arrays: vec![(vec![self.nodes.len()], false)], order: Order::C, components: 1 };
         Halo::new(shape, digest, schedule, None)
     }

@@ -33,11 +33,16 @@ impl Node {
         };
         // The news can be a heartbeat old, but there is no plan before all have called.
         let is_planned = matches!(stage, "exchanging" | "storing");
+        let late = match self.current.as_ref().and_then(Current::awaited_in_step) {
+            Some((_, ranks)) if !ranks.is_empty() => ranks,
+            _ if news.called && !is_planned => news.late,
+            _ => Vec::new(),
+        };
         Status {
             decided: self.commit_state.decided(),
             stage: stage.into(),
             quiet: news.quiet.into_iter().filter(|rank| !news.unreachable.contains(rank)).collect(),
-            late: if news.called && !is_planned { news.late } else { Vec::new() },
+            late,
             unreachable: news.unreachable,
             catching_up: news.catching_up,
             out_of_credit: news.out_of_credit,
@@ -56,6 +61,11 @@ impl Node {
             return;
         }
         self.looked_at = self.mail.now;
+        // A step may be open for hours, so only the wait of its present call counts.
+        let awaited = self.current.as_ref().and_then(Current::awaited_in_step);
+        if self.is_between_calls() || awaited.is_some_and(|it| self.mail.now < it.0 + self.settings.timeout) {
+            return;
+        }
         let status = self.status();
         // A large round waits for credit and for disks as a matter of course, but not for this long.
         let is_usual = waited < self.settings.timeout.saturating_mul(12);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 impl Job {
     pub(super) fn notice(&mut self, pid: Pid, notice: Notice) -> Result<()> {
-        self.say(1 + u8::from(matches!(notice, Notice::CatchingUp)), || {
+        self.say(1 + u8::from(matches!(notice, Notice::CatchingUp | Notice::Delivered)), || {
             format!("{} {}", self.name(pid), summarise(&notice))
         });
         if let Notice::Answer(ticket, answer) = &notice {
@@ -42,6 +42,7 @@ impl Job {
                 process.caller.fetched_at = now;
                 return Ok(());
             }
+            Notice::Delivered => {}
             Notice::Joined { .. } => {
                 process.caller.has_joined = true;
                 let lacking = self.lacking(pid).into_iter().find(|&id| !self.judge.losses.may_have_lost(id));

@@ -49,6 +49,8 @@ pub enum Submission {
     /// The batch has the cells that are asked for, and the bits of the block.
     Gather(Spec, Arc<Batch>),
     Checkpoint(Terms, Arc<[u8]>),
+    /// A step or a lone halo, with a digest of its calls. Their values are checked by its caller.
+    Step(u64),
     BadInput,
     Close,
 }
@@ -108,7 +110,7 @@ pub struct Judge {
     pub commits: u64,
     pub failures: u64,
     pub recoveries: u64,
-    /// How many of the commits were gathers or unstored scatters.
+    /// How many of the commits were gathers, steps or unstored scatters.
     pub gathers: u64,
     /// The values that all ranks have submitted to those commits.
     pub committed_values: u64,
@@ -405,6 +407,10 @@ impl Judge {
                 );
                 self.gathers += 1;
             }
+            Outcome::Gathered(_) if let Some(&(_, Submission::Step(digest))) = calls.get(&Rank(0)) => {
+                all(&|call| matches!(call, Submission::Step(its) if *its == digest))?;
+                self.gathers += 1;
+            }
             Outcome::Gathered(_) => self.expect_gather(round, &calls)?,
             Outcome::Checkpointed(_) => bail!("a proposal was given as an outcome"),
             Outcome::Closed => {
@@ -455,13 +461,17 @@ impl Judge {
             Some((_, Submission::Checkpoint(terms, _))) => Some(terms),
             _ => None,
         };
+        let step = |rank: &Rank| match calls.get(rank) {
+            Some((_, Submission::Step(digest))) => Some(digest),
+            _ => None,
+        };
         match fault {
             Fault::BadInput { rank, .. } if let Some(terms) = terms(rank) => {
                 self.may_lack_rounds(*rank, terms)
             }
             Fault::BadInput { rank, .. } => matches!(calls.get(rank), Some((_, Submission::BadInput))),
             Fault::Mismatch { rank, other, .. } => {
-                intent(rank) != intent(other) || terms(rank) != terms(other)
+                intent(rank) != intent(other) || terms(rank) != terms(other) || step(rank) != step(other)
             }
             Fault::GaveUp { rank } => self.gave_up.contains(&(round, *rank)),
             Fault::Unreachable { rank } => {

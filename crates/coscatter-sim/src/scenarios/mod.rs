@@ -58,6 +58,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
     Scenario {
         has_patterns: false,
         has_halos: false,
+        has_steps: false,
         read_once: false,
         defers: false,
         several_boxes: false,

@@ -116,7 +116,7 @@ impl<T: Element> Pending<T> {
         input: Option<Owner>,
     ) -> Result<Self> {
         // The call must be dropped before its `input`, which waits for that.
-        let call = requests.check_not_accumulating().map(|()| call)?;
+        let call = requests.check_may_call().map(|()| call)?;
         let (requests, most_open) = (requests.clone(), job_config.keep as usize - 1);
         let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
         let is_overdue =

@@ -1,9 +1,9 @@
 //! Commits the program's own state with its results, and gives it back.
 
+use crate::api::chain::Progress;
 use crate::api::input;
 use crate::api::options::Options;
 use crate::api::scattered::{Commit, Scattered};
-use crate::api::steps::Progress;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
@@ -155,17 +155,17 @@ impl World {
     /// As for [`scatter`](World::scatter). After [`Error::InDoubt`], call it again at once: it then waits for the same round.
     /// Once [`outcome`](World::outcome) has given that round, a call is a new question.
     pub fn wants_checkpoint(&self) -> Result<bool> {
-        let (steps, requests) = (self.steps(Collective::WantsCheckpoint, &[], None)?, &self.engine.requests);
-        let flags = steps.need(Layout::try_blocks(self.size() as u64, self.size()))?;
-        let result = if let Some((_, answer)) = steps.resume(|it| matches!(it, Progress::WantsCheckpoint))? {
+        let (chain, requests) = (self.chain(Collective::WantsCheckpoint, &[], None)?, &self.engine.requests);
+        let flags = chain.need(Layout::try_blocks(self.size() as u64, self.size()))?;
+        let result = if let Some((_, answer)) = chain.resume(|it| matches!(it, Progress::WantsCheckpoint))? {
             Scattered::new(requests, self.rank, &flags, answer)
         } else {
             let knows =
                 matches!(requests.ask_briefly(Request::WantsCheckpoint)?, Answer::WantsCheckpoint(true));
             let told = Vec::from_iter((0..self.job_config.size).filter(|_| knows));
-            self.scatter_with(&flags, Op::Or, &told, &told, steps.options(Options::new()))
+            self.scatter_with(&flags, Op::Or, &told, &told, chain.options(Options::new()))
         };
-        Ok(result.map_err(|error| steps.suspend(error, Progress::WantsCheckpoint))?.touched_count() > 0)
+        Ok(result.map_err(|error| chain.suspend(error, Progress::WantsCheckpoint))?.touched_count() > 0)
     }
 
     /// The last checkpoint that this rank knows to have committed. Not collective.

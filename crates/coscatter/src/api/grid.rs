@@ -1,8 +1,8 @@
 //! Grids: learning the boxes of all ranks, and a result in the terms of its grid.
 
+use crate::api::chain::{Chain, Progress};
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
-use crate::api::steps::{Progress, Steps};
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use coscatter_base::{BoxList, Cells, Collective, GridError, Layout, NoMemory, Order, mix, try_collect};
@@ -73,13 +73,13 @@ impl World {
         periodic: &[bool],
         components: u32,
     ) -> Result<Layout> {
-        let steps = self.steps(Collective::Grid, &[], None)?;
+        let chain = self.chain(Collective::Grid, &[], None)?;
         let empty = vec![0..0; shape.len()];
-        let mine = steps.need(mine.boxes())?;
+        let mine = chain.need(mine.boxes())?;
         let shown =
             mine.clone().find(|its| its.len() != shape.len()).or(mine.clone().next()).unwrap_or(&empty);
         if !(1..=3).contains(&shape.len()) || shown.len() != shape.len() || periodic.len() != shape.len() {
-            return Err(steps.refuse(&format!(
+            return Err(chain.refuse(&format!(
                 "the shape {shape:?}, the box {shown:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
             )));
         }
@@ -91,7 +91,7 @@ impl World {
         }
         let (claim, ranks) = (claim.as_flattened(), self.size());
         let table = || {
-            steps
+            chain
                 .need(Layout::try_blocks(ranks as u64, ranks))
                 .map(|it| it.with_components(claim.len() as u32))
         };
@@ -101,60 +101,60 @@ impl World {
         let arguments = digest(claim.iter().copied().chain(further.clone()));
         let is_same =
             |it: &Progress| matches!(it, Progress::Grid { arguments: earlier, .. } if *earlier == arguments);
-        let mut outputs = match steps.resume(is_same)? {
+        let mut outputs = match chain.resume(is_same)? {
             Some((Progress::Grid { made: Some(grid), .. }, _)) => return Ok(grid),
             Some((Progress::Grid { outputs, .. }, _)) => outputs,
             _ => Vec::new(),
         };
         if outputs.is_empty() {
-            self.gather_all((&steps, arguments), &table()?, claim, &mut outputs)?;
+            self.gather_all((&chain, arguments), &table()?, claim, &mut outputs)?;
         }
         let claims: &[Claim] = bytemuck::cast_slice(&outputs[0]);
         if outputs.len() == 1 && claims.iter().any(|claim| claim[4][0] > 0) {
             let blocks =
                 claims.iter().scan(0, |end, claim| Some(std::mem::replace(end, *end + claim[4][0])..*end));
-            let list = steps
+            let list = chain
                 .need(Layout::try_ranges(blocks))?
                 .expect("the blocks follow each other")
                 .with_components(6);
-            self.gather_all((&steps, arguments), &list, &steps.need(try_collect(further))?, &mut outputs)?;
+            self.gather_all((&chain, arguments), &list, &chain.need(try_collect(further))?, &mut outputs)?;
         }
         let further = outputs.get(1).map_or(&[][..], |it| bytemuck::cast_slice(it));
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
-        match steps.need(judge(bytemuck::cast_slice(&outputs[0]), further))? {
+        match chain.need(judge(bytemuck::cast_slice(&outputs[0]), further))? {
             Ok(grid) => {
-                match self.confirm(&steps) {
+                match self.confirm(&chain) {
                     Ok(()) => Ok(grid),
-                    Err(error) => Err(steps
+                    Err(error) => Err(chain
                         .suspend(error, Progress::Grid { arguments, outputs: Vec::new(), made: Some(grid) })),
                 }
             }
-            Err((culprit, why)) if culprit == self.rank() => Err(steps.refuse(&why)),
-            Err((_, why)) => self.confirm(&steps).and(Err(Error::Usage(why))),
+            Err((culprit, why)) if culprit == self.rank() => Err(chain.refuse(&why)),
+            Err((_, why)) => self.confirm(&chain).and(Err(Error::Usage(why))),
         }
     }
 
     /// The last round, which commits only if every rank has made the layout. It gathers nothing.
-    fn confirm(&self, steps: &Steps) -> Result<()> {
-        let ranks = steps.need(Layout::try_blocks(self.size() as u64, self.size()))?;
-        self.gather_into(&ranks, &[0_u64], &[0_u64; 0], &mut [], steps.options(Options::new())).map(drop)
+    fn confirm(&self, chain: &Chain) -> Result<()> {
+        let ranks = chain.need(Layout::try_blocks(self.size() as u64, self.size()))?;
+        self.gather_into(&ranks, &[0_u64], &[0_u64; 0], &mut [], chain.options(Options::new())).map(drop)
     }
 
     /// Gathers a whole array as the next of the `outputs`.
     fn gather_all(
         &self,
-        (steps, arguments): (&Steps, u64),
+        (chain, arguments): (&Chain, u64),
         layout: &Layout,
         block: &[u64],
         outputs: &mut Vec<Vec<u64>>,
     ) -> Result<()> {
         let nth = outputs.len();
-        let cells = steps.need(try_collect(0..layout.cells()))?;
-        outputs.push(steps.array(cells.len() * layout.components() as usize)?);
+        let cells = chain.need(try_collect(0..layout.cells()))?;
+        outputs.push(chain.array(cells.len() * layout.components() as usize)?);
         let gathered =
-            self.gather_into(layout, block, &cells, &mut outputs[nth], steps.options(Options::new()));
+            self.gather_into(layout, block, &cells, &mut outputs[nth], chain.options(Options::new()));
         gathered.map(drop).map_err(|error| {
-            steps.suspend(error, Progress::Grid { arguments, outputs: std::mem::take(outputs), made: None })
+            chain.suspend(error, Progress::Grid { arguments, outputs: std::mem::take(outputs), made: None })
         })
     }
 }
@@ -279,7 +279,7 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4], [0; 4]];
     let progress =
         Progress::Grid { arguments: digest(claim.concat()), outputs: Vec::new(), made: Some(layout.clone()) };
-    world.steps(Collective::Grid, &[], None).unwrap().suspend(doubt, progress);
+    world.chain(Collective::Grid, &[], None).unwrap().suspend(doubt, progress);
     for rounds in [2, 4] {
         assert_eq!(
             (make(), world.engine.requests.commit_state().unwrap().decided()),

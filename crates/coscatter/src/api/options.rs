@@ -14,7 +14,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 #[must_use]
 pub struct Options<T> {
-    tag: u64,
+    pub(crate) tag: u64,
     fill: Option<T>,
     pub(crate) deadline: Option<Duration>,
     pub(crate) first_index: u64,

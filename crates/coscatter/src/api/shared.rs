@@ -1,10 +1,10 @@
 //! Finds out which ranks share which nodes.
 
+use crate::api::chain::{Chain, Progress};
 use crate::api::halo::Halo;
 use crate::api::input::{self, Index};
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
-use crate::api::steps::{Progress, Steps};
 use crate::api::world::World;
 use crate::error::Result;
 use coscatter_base::{Collective, Layout, Op};
@@ -35,33 +35,33 @@ impl World {
     }
 
     fn meet(&self, ids: &mut dyn ExactSizeIterator<Item = u64>) -> Result<Halo> {
-        let steps = self.steps(Collective::Shared, &[], None)?;
-        let refuse = |NoMemory(bytes)| steps.lack(bytes);
+        let chain = self.chain(Collective::Shared, &[], None)?;
+        let refuse = |NoMemory(bytes)| chain.lack(bytes);
         let (mut rendezvous, claims) = Rendezvous::begin(ids, self.size()).map_err(refuse)?;
-        let (mailboxes, _) = self.mailboxes(&steps)?;
+        let (mailboxes, _) = self.mailboxes(&chain)?;
         let is_same =
             |it: &Progress| matches!(it, Progress::Shared(earlier) if earlier.has_ids_of(&rendezvous));
-        let (rendezvous, last) = if let Some((Progress::Shared(earlier), answer)) = steps.resume(is_same)? {
+        let (rendezvous, last) = if let Some((Progress::Shared(earlier), answer)) = chain.resume(is_same)? {
             (earlier, Scattered::new(&self.engine.requests, self.rank, &mailboxes, answer))
         } else {
             let exchange = |tag, lists| {
-                let result = self.all_to_all(&steps, tag, lists).map_err(|error| steps.cut_short(error))?;
+                let result = self.all_to_all(&chain, tag, lists).map_err(|error| chain.cut_short(error))?;
                 self.lists_in(&result).map_err(refuse)
             };
             let introductions = rendezvous.introduce(exchange(1, claims)?).map_err(refuse)?;
             let allotments = rendezvous.allot(exchange(2, introductions)?).map_err(refuse)?;
-            (rendezvous, self.all_to_all(&steps, 3, allotments))
+            (rendezvous, self.all_to_all(&chain, 3, allotments))
         };
         match last {
             Ok(last) => Ok(self.adopt(rendezvous.finish(last.touched().map(|(_, word)| word)))),
-            Err(error) => Err(steps.suspend(error, Progress::Shared(rendezvous))),
+            Err(error) => Err(chain.suspend(error, Progress::Shared(rendezvous))),
         }
     }
 
     /// A sparse array in which each rank has a range for each other, and the length of such a range.
-    fn mailboxes(&self, steps: &Steps) -> Result<(Layout, u64)> {
+    fn mailboxes(&self, chain: &Chain) -> Result<(Layout, u64)> {
         let cells = (self.size() as u64).pow(2) * self.mailbox_cells();
-        Ok((steps.need(Layout::try_blocks(cells, self.size()))?, self.mailbox_cells()))
+        Ok((chain.need(Layout::try_blocks(cells, self.size()))?, self.mailbox_cells()))
     }
 
     fn mailbox_cells(&self) -> u64 {
@@ -69,17 +69,17 @@ impl World {
     }
 
     /// `MPI_Alltoallv`, as a scatter into the mailboxes.
-    fn all_to_all(&self, steps: &Steps, tag: u64, lists: Lists) -> Result<Scattered<u64>> {
-        let (layout, room) = self.mailboxes(steps)?;
+    fn all_to_all(&self, chain: &Chain, tag: u64, lists: Lists) -> Result<Scattered<u64>> {
+        let (layout, room) = self.mailboxes(chain)?;
         if lists.iter().any(|list| list.len() as u64 > room) {
-            return Err(steps.refuse("it shares too many nodes with one rank"));
+            return Err(chain.refuse("it shares too many nodes with one rank"));
         }
         let total = lists.iter().map(Vec::len).sum();
-        let (mut cells, mut words) = (steps.array::<u64>(total)?, steps.array::<u64>(total)?);
+        let (mut cells, mut words) = (chain.array::<u64>(total)?, chain.array::<u64>(total)?);
         let first = |to: usize| layout.block(to).start + self.rank() as u64 * room;
         let writes = lists.into_iter().zip(0..).flat_map(|(list, to)| list.into_iter().zip(first(to)..));
         words.iter_mut().zip(&mut cells).zip(writes).for_each(|(place, write)| (*place.0, *place.1) = write);
-        self.scatter_with(&layout, Op::Or, &cells, &words, steps.options(Options::new().tag(tag)))
+        self.scatter_with(&layout, Op::Or, &cells, &words, chain.options(Options::new().tag(tag)))
     }
 
     /// What each rank has put into this one's mailboxes.
@@ -99,12 +99,12 @@ fn a_halo_whose_last_round_was_in_doubt_and_committed_is_given_again_without_a_r
     use coscatter_base::Round;
     use coscatter_core::node::Answer;
     let world = World::join(crate::Config::default()).unwrap();
-    let (requests, steps) = (&world.engine.requests, world.steps(Collective::Shared, &[], None).unwrap());
+    let (requests, chain) = (&world.engine.requests, world.chain(Collective::Shared, &[], None).unwrap());
     // No real doubt can be made to strike the last round every time, so this stages one.
     let mut rendezvous = Rendezvous::begin(&mut [7, 7].into_iter(), 1).unwrap().0;
-    let last = world.all_to_all(&steps, 3, rendezvous.allot(Vec::new()).unwrap()).unwrap();
+    let last = world.all_to_all(&chain, 3, rendezvous.allot(Vec::new()).unwrap()).unwrap();
     let answer = Answer::Committed { record: last.record, block: Some(last.block), stats: Box::default() };
-    steps.suspend(requests.hand_over(requests.withhold(answer)), Progress::Shared(rendezvous));
+    chain.suspend(requests.hand_over(requests.withhold(answer)), Progress::Shared(rendezvous));
     for rounds in [1, 4] {
         world.shared(&[7, 7]).unwrap();
         assert_eq!(requests.commit_state().unwrap().decided(), Round(rounds));

@@ -1,5 +1,6 @@
 //! One rank's handle on its job.
 
+use crate::api::chain::{self, Chain, Suspended};
 use crate::api::input::{self, Index};
 use crate::api::item::Item;
 use crate::api::options::Options;
@@ -7,7 +8,6 @@ use crate::api::pattern::Pattern;
 use crate::api::rewritten::Rewriting;
 use crate::api::scattered::StoredLayout;
 use crate::api::scattered::{Commit, Scattered};
-use crate::api::steps::{self, Steps, Suspended};
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
@@ -370,14 +370,14 @@ impl World {
     }
 
     /// Begins a `call` whose values have this `shape`.
-    pub(crate) fn steps(
+    pub(crate) fn chain(
         &self,
         call: Collective,
         shape: &[usize],
         deadline: Option<Duration>,
-    ) -> Result<Steps<'_>> {
+    ) -> Result<Chain<'_>> {
         spare::make_room();
-        Steps::begin((&self.engine.requests, &self.suspended), (call, shape), deadline)
+        Chain::begin((&self.engine.requests, &self.suspended), (call, shape), deadline)
     }
 
     pub(crate) fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {
@@ -404,7 +404,7 @@ impl World {
         let requests = &self.engine.requests;
         match requests.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
             Ok(Answer::Committed { record, .. }) => {
-                steps::hear_of_commit(&self.suspended, round);
+                chain::hear_of_commit(&self.suspended, round);
                 Ok(Some(Commit::of(&record)))
             }
             Ok(Answer::Gathered(..)) => Ok(None),

@@ -86,7 +86,7 @@ fn a_merge_and_a_gather_take_the_inside_of_a_padded_array_in_either_order() {
 }
 
 #[test]
-fn resume_gives_the_failure_of_a_refusal_and_of_an_overdue_begin_that_were_in_doubt() {
+fn resume_gives_the_failure_of_a_refusal_and_of_a_begun_round_that_were_in_doubt() {
     let barrier = Barrier::new(2);
     job(&[1, 1], |world| {
         let (nodes, layout, is_early) =
@@ -105,7 +105,7 @@ fn resume_gives_the_failure_of_a_refusal_and_of_an_overdue_begin_that_were_in_do
         };
         let error = failure(&|| hasty.combine(Sum, [&mut [1, 1]]).unwrap_err(), 0);
         assert!(matches!(error.fault(), Some(Fault::BadInput { rank: Rank(1), .. })), "{error}");
-        let error = failure(&|| hasty.begin(Sum, [&mut [1]]).unwrap_err(), 3);
+        let error = failure(&|| hasty.begin(Sum, [&mut [1]]).unwrap().wait([&mut [1]]).unwrap_err(), 3);
         assert_eq!(error.fault(), Some(&Fault::GaveUp { rank: Rank(1) }), "{error}");
     });
 }

@@ -44,6 +44,7 @@ mod resuming;
 mod rounds;
 mod sparse;
 mod statistics;
+mod steps;
 mod succession;
 mod taken_seeds;
 mod unstored;

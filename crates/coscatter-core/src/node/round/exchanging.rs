@@ -4,7 +4,6 @@ use super::{Current, Envelope, Parts, Stage, Transfer};
 use crate::blocks::Label;
 use coscatter_base::{BlockId, Bug, Durability, Fault, Rank, Record, Spec};
 use coscatter_channel::Topic;
-use coscatter_data::combine::BlockError;
 use coscatter_data::{ToStore, has_entries};
 use std::collections::BTreeSet;
 
@@ -121,13 +120,6 @@ impl Current {
                 block.first_index = Some(self.first_index);
                 block.subarray = Some(exchange.call().1.subarray(self.settings.rank));
                 let (spec, ranks) = (exchange.call().0, self.settings.job_config.size);
-                // A halo needs the dense block, and after the commit a lack of memory would fail it on this rank alone.
-                if spec.halo().is_some()
-                    && let Err(BlockError::NoMemory(bytes)) = block.values::<u64>()
-                {
-                    return self
-                        .refuse(parts, Fault::OutOfMemory { rank: self.settings.rank, bytes: bytes as u64 });
-                }
                 if spec.is_unstored {
                     self.unstored =
                         Some((Record { round: self.round, epoch: self.epoch, spec, ranks }, block.into()));

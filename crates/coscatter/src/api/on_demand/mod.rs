@@ -128,7 +128,7 @@ impl World {
     ) -> Result<Pending<T>> {
         spare::make_room();
         let _in_callback = InCallback::enter()?;
-        self.engine.requests.check_not_accumulating()?;
+        self.engine.requests.check_may_call()?;
         let mut chunk = Chunk::new(self, (layout, op, options))?;
         chunk.fill(items, |range, out| match callback(range.clone(), out) {
             None => Ok(()),

@@ -43,7 +43,7 @@ impl Accumulating {
     pub fn enter(requests: &Arc<RequestQueue>) -> Result<Accumulating> {
         InCallback::check()?;
         requests.commit_state()?;
-        requests.check_not_accumulating()?;
+        requests.check_may_call()?;
         Accumulating::check(requests.is_accumulating.swap(true, SeqCst))
             .map(|()| Accumulating(requests.clone()))
     }
@@ -61,11 +61,16 @@ impl Drop for Accumulating {
 }
 
 impl RequestQueue {
-    pub fn check_not_accumulating(&self) -> Result<()> {
-        if self.is_accumulating.load(SeqCst) && !self.is_forked() {
+    pub(super) fn check_not_accumulating(&self) -> Result<()> {
+        self.drop_unwound();
+        Accumulating::check(self.is_accumulating.load(SeqCst))
+    }
+
+    /// A collective call shows that the rank has outlived its panic.
+    pub(super) fn drop_unwound(&self) {
+        if self.has_unwound.load(SeqCst) && !self.is_forked() {
             self.replace_unwound(None);
         }
-        Accumulating::check(self.is_accumulating.load(SeqCst))
     }
 
     /// Puts off the drop of what a panic has `unwound` until this rank's next collective call, or for a `timeout`.
@@ -86,6 +91,8 @@ impl RequestQueue {
 
     /// The old one is dropped under the lock, so that no call overtakes its round.
     fn replace_unwound(&self, new: Option<Box<dyn Send>>) {
-        *self.unwound.lock().unwrap_or_else(PoisonError::into_inner) = new;
+        let mut unwound = self.unwound.lock().unwrap_or_else(PoisonError::into_inner);
+        *unwound = new;
+        self.has_unwound.store(unwound.is_some(), SeqCst);
     }
 }

@@ -47,6 +47,16 @@ impl RequestQueue {
         Some(with_question(None, || self.take_while(ticket, deadline, &mut go_on)))
     }
 
+    /// Calls `is_ready` with some patience until it says yes, the deadline passes, or this thread is interrupted.
+    pub(super) fn wait_while_wanted(&self, deadline: Option<Duration>, is_ready: impl Fn(Duration) -> bool) {
+        let (whole, began) = (deadline.or(self.default_deadline).unwrap_or(Duration::MAX), Instant::now());
+        let slice = if GO_ON.get().is_some() { SLICE } else { Duration::MAX };
+        let mut left = whole;
+        while !is_ready(left.min(slice)) && left > slice && is_wanted() {
+            left = whole.saturating_sub(began.elapsed());
+        }
+    }
+
     /// Like [`RequestQueue::take`], but it also gives up when `go_on` says no.
     pub(super) fn take_while(
         &self,

@@ -3,8 +3,8 @@
 use super::RequestQueue;
 use crate::error::{Error, Result};
 use crate::os::spare;
-use coscatter_base::{JobConfig, Layout, Stats};
-use coscatter_core::node::{Answer, Call, Request};
+use coscatter_base::{Fault, JobConfig, Layout, Stats};
+use coscatter_core::node::{Answer, Call, Refusal, Request};
 use coscatter_data::combine::Element;
 use std::time::Duration;
 
@@ -17,11 +17,19 @@ impl RequestQueue {
     }
 
     pub fn expect_values(&self, job_config: &JobConfig, values: u64) {
+        self.expect_round(values > job_config.light_values());
+    }
+
+    fn expect_round(&self, is_large: bool) {
         spare::make_room();
-        let is_large = values > job_config.light_values();
         let Ok(mut state) = self.enter() else { return };
         state.is_heavy =
             is_large || (state.is_heavy && state.slots.values().any(|slot| slot.answer.is_none()));
+    }
+
+    /// The same for letters, whose memory is the caller's however large they are.
+    pub fn expect_light_round(&self) {
+        self.expect_round(false);
     }
 
     /// Makes a round, and waits for its answer. It gives up at the deadline, or when `go_on` says no.
@@ -31,7 +39,7 @@ impl RequestQueue {
         deadline: Option<Duration>,
         go_on: Option<&mut dyn FnMut() -> bool>,
     ) -> Result<Answer> {
-        self.check_not_accumulating()?;
+        self.check_may_call()?;
         let request = |ticket| Request::Begin(ticket, call);
         match go_on {
             Some(go_on) => self.ask_while(deadline, go_on, request),
@@ -46,13 +54,16 @@ impl RequestQueue {
 
     pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
         spare::make_room();
-        self.fail(Call::refusal(why), deadline)
+        self.fail(Refusal::BadInput(Fault::brief(why)), deadline)
     }
 
-    /// Makes a call that can only fail its round.
-    pub fn fail(&self, call: impl Into<Call>, deadline: Option<Duration>) -> Error {
+    /// Makes a call that can only fail its round. In a step it fails that.
+    pub fn fail(&self, refusal: Refusal, deadline: Option<Duration>) -> Error {
         spare::make_room();
-        match self.call(call.into(), deadline, None) {
+        if let Ok(Some(step)) = self.step() {
+            return self.fail_step(&step, refusal, deadline);
+        }
+        match self.call(refusal.into(), deadline, None) {
             Ok(answer) => self.hand_over(answer),
             Err(error) => error,
         }
@@ -66,7 +77,7 @@ impl RequestQueue {
     pub fn output_within<T: Element>(&self, values: usize, deadline: Option<Duration>) -> Result<Vec<T>> {
         let output = bytemuck::allocation::try_zeroed_vec(values);
         spare::make_room();
-        output.map_err(|()| self.fail(Call::NoMemory(values.saturating_mul(size_of::<T>())), deadline))
+        output.map_err(|()| self.fail(Refusal::NoMemory(values.saturating_mul(size_of::<T>())), deadline))
     }
 
     /// What a gather's caller gets for its answer.

@@ -1,6 +1,5 @@
 //! What a caller can find wrong before it makes its call.
 
-use super::io::Call;
 use coscatter_data::combine::NoMemory;
 
 /// Why a caller's arguments could not be prepared for a round.
@@ -21,14 +20,5 @@ impl From<String> for Refusal {
 impl From<NoMemory> for Refusal {
     fn from(NoMemory(bytes): NoMemory) -> Refusal {
         Refusal::NoMemory(bytes)
-    }
-}
-
-impl From<Refusal> for Call {
-    fn from(refusal: Refusal) -> Call {
-        match refusal {
-            Refusal::BadInput(why) => Call::refusal(&why),
-            Refusal::NoMemory(bytes) => Call::NoMemory(bytes),
-        }
     }
 }

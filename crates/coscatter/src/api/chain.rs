@@ -1,4 +1,4 @@
-//! A call that the library builds from unstored scatters and gathers, of which each is a step.
+//! A call that the library builds from a chain of unstored scatters and gathers.
 //!
 //! Invariant: the call has one deadline and one outcome. A rank that leaves it before its last round fails the next,
 //! so the others never take that rank's next call for the rest of this one.
@@ -9,7 +9,7 @@ use crate::os::spare;
 use crate::progress::requests::{InCallback, Place, RequestQueue};
 use coscatter_base::{Collective, Layout, NoMemory, Purpose, Round};
 use coscatter_core::halo::Rendezvous;
-use coscatter_core::node::{Answer, Call, Request};
+use coscatter_core::node::{Answer, Call, Refusal, Request};
 use coscatter_data::combine::Element;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -40,7 +40,7 @@ pub(crate) fn hear_of_commit(suspended: &Suspended, round: Round) {
     last.take_if(|it| it.0 == round && matches!(it.1, Progress::WantsCheckpoint));
 }
 
-pub(crate) struct Steps<'a> {
+pub(crate) struct Chain<'a> {
     requests: &'a RequestQueue,
     suspended: &'a Suspended,
     purpose: Purpose,
@@ -49,7 +49,7 @@ pub(crate) struct Steps<'a> {
     deadline: Option<Duration>,
 }
 
-impl<'a> Steps<'a> {
+impl<'a> Chain<'a> {
     /// It turns away whoever may make no call, and so a forked child before any lock that may be held there.
     pub fn begin(
         (requests, suspended): (&'a RequestQueue, &'a Suspended),
@@ -57,10 +57,10 @@ impl<'a> Steps<'a> {
         deadline: Option<Duration>,
     ) -> Result<Self> {
         InCallback::check()?;
-        requests.check_not_accumulating()?;
+        requests.check_may_call()?;
         let purpose = Purpose::new(call, shape.iter().copied().filter(|&extent| extent != 1));
         let (place, deadline) = (requests.place()?, deadline.or(requests.default_deadline));
-        Ok(Steps { requests, suspended, purpose, place, began: Instant::now(), deadline })
+        Ok(Chain { requests, suspended, purpose, place, began: Instant::now(), deadline })
     }
 
     fn time_left(&self) -> Option<Duration> {
@@ -79,7 +79,7 @@ impl<'a> Steps<'a> {
 
     /// Fails the next round as out of memory.
     pub fn lack(&self, bytes: usize) -> Error {
-        self.requests.fail(Call::NoMemory(bytes), self.time_left())
+        self.requests.fail(Refusal::NoMemory(bytes), self.time_left())
     }
 
     /// What has been `made`. Without the memory for it, the next round is refused.
