@@ -95,6 +95,16 @@ impl Step {
         !self.open.is_empty() || !self.queued.is_empty()
     }
 
+    /// Whether all that is left of its exchanges is to read letters that need no word from this rank.
+    pub(crate) fn has_sent_all(&self) -> bool {
+        self.queued.is_empty() && self.open.iter().all(Trades::has_sent_all)
+    }
+
+    /// The ranks with which some trade is not over.
+    pub(crate) fn awaited_ranks(&self) -> impl Iterator<Item = Rank> {
+        self.open.iter().flat_map(Trades::lacking)
+    }
+
     /// Sends, takes in and delivers what it can. After an error the round must fail.
     pub(crate) fn advance(&mut self, post: &mut Post, inbox: &mut Inbox) -> Result<(), Fault> {
         if let Progress::Refused(fault) = &self.progress {

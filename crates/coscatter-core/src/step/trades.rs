@@ -238,6 +238,19 @@ impl Trades {
         self.exchange.delivery.make(self.exchange.buffers);
     }
 
+    pub fn has_sent_all(&self) -> bool {
+        self.trades
+            .iter()
+            .all(|it| it.outgoing == Outgoing::Gone && !matches!(it.incoming, Incoming::Arriving { .. }))
+    }
+
+    pub fn lacking(&self) -> impl Iterator<Item = Rank> {
+        let trades = self.exchange.buffers.routes.iter().zip(&self.trades);
+        trades
+            .filter(|it| (it.1.outgoing, it.1.incoming) != (Outgoing::Gone, Incoming::Whole))
+            .map(|it| it.0.rank)
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         if let Phase::Up { asks_at } = self.phase { asks_at } else { None }
     }

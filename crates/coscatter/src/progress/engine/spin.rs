@@ -59,6 +59,11 @@ impl Spin {
         self.slow_rounds < TRIES
     }
 
+    /// A call of a step has had its values so soon that no whole turn has seen it end.
+    pub fn note_brief_wait(&mut self) {
+        (self.opened_at, self.turns, self.slow_rounds) = (None, 0, 0);
+    }
+
     /// How long the open round may take, and still be brief.
     pub fn allowance(&self) -> Duration {
         if self.is_crowded { BRIEF_ROUND } else { BRIEF_ROUND * (1 + self.hops) }
