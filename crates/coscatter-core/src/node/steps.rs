@@ -53,6 +53,11 @@ impl Node {
         is_enough(self) && self.step().is_some_and(|step| step.intent().is_none() || step.is_exchanging())
     }
 
+    /// Says how many links off the rails the descriptors allow. Neighbours take half at most, and leave the rest to detours.
+    pub fn allow_links(&mut self, off_rails: usize) {
+        self.mail.channels.most_linked = (off_rails / 2).min(coscatter_channel::MOST_LINKED);
+    }
+
     /// Whether the current round is a step, or a lone halo.
     pub fn is_in_step(&self) -> bool {
         self.step().is_some()

@@ -218,6 +218,9 @@ impl Trades {
         if end > room || channels.is_congested(to) || (is_far && !is_urgent && channels.room_bytes() == 0) {
             return false;
         }
+        if is_far {
+            post.mail.channels.link_to(to);
+        }
         let kind = Kind::Words { first: sent as u64, all: letter.len() as u64 };
         self.send(post, (at, if is_urgent { Lane::Control } else { Lane::Bulk }), kind, &letter[sent..end]);
         self.trades[at].outgoing =

@@ -48,7 +48,7 @@ pub(super) struct Links {
     rails: Option<Vec<Rank>>,
     /// The other links that may be in use, by number, the newest last. One pause can bring one from every rank.
     off_rails: Vec<usize>,
-    most_off_rails: usize,
+    pub most_off_rails: usize,
     /// The peers that are still to be dialled ahead of need, and the links of those that are being dialled.
     pub undialled: VecDeque<Rank>,
     ahead: Vec<usize>,
