@@ -1,5 +1,7 @@
 # Halos: a scatter that only moves bits, and a merge at the receiver
 
+[Steps](steps.md) have since replaced the scatter. The slots and the merge remain.
+
 **Decision.** Each cell that a rank sends has a slot of its own in its receiver's block. The round is an unstored scatter of a pattern, by `Or` on 64-bit words,
 and the receiver merges the slots with its own values once it is given the commit. A cell with two terms takes one addition, and others the usual accumulator.
 
