@@ -42,6 +42,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |
 | [turns](turns.md) | Which part of that is the runtime's, and why is a cold round still slow? |
 | [unstored](unstored.md) | What does the job hold of a scatter that is not stored? |
+| [unstored-rounds-sync](unstored-rounds-sync.md) | Why does a round that stores nothing still wait for the disk? |
 | [chain-of-waits](chain-of-waits.md) | Why does it cost 40 times as much on 64 machines? |
 | [slow-links](slow-links.md) | Where is a slow link idle, what made the odd step slow, and how do other inputs fare against MPI? |
 | [keeping-the-core](keeping-the-core.md) | Why was a step slower than MPI's, at less processor time? |

@@ -10,4 +10,6 @@ since adds that have not begun may follow it.
 
 **Tests.** The last three cases of `programs/accumulate.py`.
 
+**Cost.** With [the pins of its arrays](bug-resized-array-kills-its-rank.md), an `add` of one write took 10.7 to 12.4 µs instead of 9.4 to 9.7, in a debug build on a busy machine. No release build was timed.
+
 **What stays.** A forked child's `add` is refused, and does not fail its parent's round. In C and Fortran, two threads must not use one accumulation at once.

@@ -276,6 +276,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A job waited for a host that was lost while a move's successors fetched from it](bug-successor-without-blocks-keeps-its-rank.md)
 - [Open: a process that is replaced during a restore can outlive its job](bug-superseded-in-a-restore.md)
 - [A rank that was taken back ended its machine, or could not get its folder](bug-take-back-ends-its-machine.md)
+- [The manual promised more of TCP's limits than kernels give](bug-tcps-limits.md)
 - [Third copies came too early, and went too early](bug-third-copies-too-early.md)
 - [Tidewater resumed a storm that had other steps](bug-tidewater-resumes-another-storm.md)
 - [Two refusals did not hold under `torchrun`](bug-torchrun-is-unguarded.md)

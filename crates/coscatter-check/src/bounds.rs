@@ -31,6 +31,8 @@ pub(crate) enum Flaw {
     TwoUnsaved,
     /// Failures of any kind are acknowledged unsaved.
     UnsavedTimeout,
+    /// The commit of a round that stores nothing is acknowledged unsaved, on sound disks too.
+    UnsavedGather,
     /// Ranks hear that a veto is on most voters' disks when it has only been acknowledged.
     SaidSaved,
     /// An epoch overrules any commit that its ancestor's log lacked, whatever the terms.

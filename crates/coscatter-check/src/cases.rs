@@ -275,6 +275,11 @@ fn gathers() -> Vec<Case> {
         RUN(2, 1, 1, 0).with_gathers(ALL).with_flaw(Flaw::NoTail),
         LostCommit,
     ));
+    // A gather, then a scatter, and no disk goes bad. journal/unstored-rounds-sync.md says why voters save the gather.
+    let saved = RUN(3, 1, 1, 0).with_bad_voters(0).with_gathers(1 << 1);
+    all.extend(exhaustive("gathers", (&[], &[]), &[saved], &[]));
+    let unsaved = saved.with_flaw(Flaw::UnsavedGather);
+    all.extend([LostCommit, Stop].map(|finding| counterexample("gathers", unsaved, finding)));
     all
 }
 

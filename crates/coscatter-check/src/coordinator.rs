@@ -116,6 +116,13 @@ fn may_skip_save(state: &State, bounds: &Bounds, link: Link, tail: Digits) -> bo
     let decided = state.epochs[link.epoch].decided.first(tail.len());
     match bounds.flaw {
         Some(Flaw::EarlyAck) => true,
+        Some(Flaw::UnsavedGather) => {
+            let own = state.members[link.rank].process.memory.tail;
+            let is_gathered = |round| {
+                bounds.is_gather(round) && matches!(Verdict::of(tail.at(round)), Some(Verdict::Commit(_)))
+            };
+            tail.len() > own.len() && tail.starts_with(own) && (own.len() + 1..=tail.len()).all(is_gathered)
+        }
         Some(Flaw::UnsavedTimeout) if tail.last() == Verdict::Timeout.digit() => {
             can_fail && real::is_forgettable(bounds, decided, tail.first(tail.len() - 1))
         }
