@@ -101,6 +101,9 @@ pub struct Exponents {
     /// How many there are, and at most how many of those lie beyond the usual.
     values: u64,
     rare: u64,
+    /// What a scan has seen of those. It stays with its rank.
+    #[serde(skip)]
+    rare_seen: u64,
     /// Whether more values will come, of any size and for any cell, from an input that can be read only once.
     pub is_open: bool,
 }
@@ -116,6 +119,8 @@ pub(crate) struct Usual {
 impl Exponents {
     /// The binary places from the last of the least double to the first of the greatest.
     pub const WIDEST_SPAN: u32 = 2098;
+    /// See [`count_outliers`](Self::count_outliers).
+    pub const PARTS_AN_OUTLIER: usize = 1024;
 
     /// Lets a few words from all over an input say what is usual, and not its first. They do not count as taken in.
     pub(crate) fn expect(&mut self, words: &mut [u64]) {
@@ -152,6 +157,7 @@ impl Exponents {
     ///
     /// Twice the estimate is exceeded only by a few strides, as the range is (`source/scan.rs`).
     pub(crate) fn extrapolate(&mut self, stride: u64) {
+        self.rare_seen = self.rare;
         (self.values, self.rare) = (self.values * stride, self.rare * (2 * stride - 1));
     }
 
@@ -168,14 +174,25 @@ impl Exponents {
             usual,
             values: more.values.saturating_add(fewer.values),
             rare: more.rare.saturating_add(rare),
+            rare_seen: 0,
             is_open: more.is_open | fewer.is_open,
         };
     }
 
-    /// How many of these words have digits that may lie beyond the range of all.
+    /// How far these words belie a scan that has found these exponents, in [parts](Self::PARTS_AN_OUTLIER) of an outlier.
+    ///
+    /// A word beyond the range of all is a whole one. A rare word is the less, the more of those the scan has seen. So all the
+    /// rare words of an unchanged input come to about 32 strides of outliers at most.
     #[inline(always)]
     pub fn count_outliers(&self, words: &[u64]) -> usize {
-        self.all.count_outliers(words)
+        let Exponents { all, usual, .. } = self;
+        let both = Binades { least: all.least.max(usual.least), greatest: all.greatest.min(usual.greatest) };
+        if both.count_outliers(words) == 0 {
+            return 0;
+        }
+        let parts = Exponents::PARTS_AN_OUTLIER;
+        parts * all.count_outliers(words)
+            + parts * 32 / (32 + self.rare_seen as usize) * usual.count_outliers(words)
     }
 
     /// Whether any is an infinity or a NaN.

@@ -21,7 +21,7 @@ fn longest_stride(context: &Context) -> u64 {
 
 /// If a pass finds more beyond the exponents of its rank's own scan, the caller has changed the values since.
 pub(super) fn most_outliers(context: &Context) -> usize {
-    (128 * longest_stride(context)) as usize
+    (128 * longest_stride(context) as usize).saturating_mul(Exponents::PARTS_AN_OUTLIER)
 }
 
 fn float(values: Values, at: usize) -> Option<f64> {

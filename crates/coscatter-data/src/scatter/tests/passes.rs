@@ -262,6 +262,26 @@ fn floats_that_change_to_other_sizes_after_the_scan_are_bad_input_even_in_an_onl
 }
 
 #[test]
+fn floats_that_were_rare_in_the_scan_and_then_become_usual_are_bad_input() {
+    let job = Job { ranks: 2, writes: |_| 400_000, cells: 6000, link: Link::Fast, ..USUAL };
+    for (every, is_refused) in [(200, false), (2, true)] {
+        let has_turned = Arc::<AtomicBool>::default();
+        let mut running = Running::new(job, job.workspaces(), |rank| {
+            let mut states = [job.input(rank), job.input(rank)];
+            states[0].1.iter_mut().step_by(200).for_each(|value| *value = 1e-200);
+            states[1].1.iter_mut().step_by(every).for_each(|value| *value = 1e-200);
+            Box::new(Turning(states, has_turned.clone()))
+        });
+        running.awaited += 1;
+        running.settle(&mut |_, _| {}).unwrap();
+        has_turned.store(true, Relaxed);
+        (running.awaited, running.members[0].is_idle) = (0, false);
+        let ended = running.settle(&mut |_, _| {});
+        assert_eq!(matches!(ended, Err(ExchangeError::BadInput(BadInput::Changed))), is_refused, "{ended:?}");
+    }
+}
+
+#[test]
 fn the_least_change_after_the_first_pass_is_bad_input() {
     let changes: [fn(&mut Held); 6] = [
         |it| it.0[0] ^= 1,
