@@ -54,6 +54,14 @@ and the first machine's permit is still unspent. So a new job now waits for one 
 - **`coscatter run` keeps the used names itself,** in a file in memory that its ranks inherit. Notes in `/dev/shm`, which any user can fill, stay only for other launchers.
 - **Digests are of encoded values.** They were of `Debug` output, which a compiler may change, and one of them names a folder.
 
+## What it gave
+
+All four scripts now end with the right sum or a refusal. Outside the tests and the checkers, 2,935 lines went and 1,378 came.
+A refusal passes most such tests, so `STORIES=30 cargo xtask bindings -k story` shows that jobs still resume. In each story, four or five launchers go through eight kills, reboots,
+new disks, takeovers, power cuts and resizes. All 30 went on after every turn, and no step committed twice.
+
+**Not mended:** a rank that is refused its own store stops alone, so launchers on other machines wait out the join's timeout.
+
 ## The price
 
 `timeout app` and a script that has passed over a case look alike, so wrappers need `COSCATTER_WORLD=main`. A resume needs the id, which the refusal prints.
