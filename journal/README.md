@@ -82,6 +82,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [own-writes](own-writes.md) | How do a rank's own writes reach its block without the pool, and what does that cost beside a plain loop? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [packed-sums](packed-sums.md) | How does an accumulation keep a whole block's exact sums within the bound? |
+| [open-tables](open-tables.md) | How does a merger keep its whole block open whatever rare values come, and how is a hot cell of wide values combined? |
 | [calls-against-their-bars](calls-against-their-bars.md) | Why do shared nodes and patterns miss their bars, and what did untuned calls cost? |
 | [hashed-keys](hashed-keys.md) | How can a write into 2^62 cells cost little more than sorting it? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
