@@ -7,7 +7,7 @@
 It needs root, 16 GB, and the `coscatter` command and Python package. Jobs are bare, and run on the testbed.
 The time is the slowest rank's, for each of its values. The bytes are the busiest link's, for each value of a host.
 A point is a cliff if either is over twice or under half the last point's, by a quarter more than its floor has moved.
-The floor of the time is the memory that a rank must read and write, and that of the bytes its host's distinct cells.
+The floor of the time is the memory that a core must read and write, and that of the bytes its host's distinct cells.
 Bytes are judged only on throttled links, since hosts do not merge for fast ones.
 It exits with 1 if it has found one.
 """
@@ -64,7 +64,8 @@ class Load:
         block = self.cells * self.components if self.has_out else self.drawn(ranks)
         sent = self.drawn(1) * self.ranks_a_host if call == "read" else self.drawn(self.ranks_a_host)
         link = 8 * sent * (1 - 1 / self.hosts) / self.ranks_a_host
-        return 8 + 8 / self.components + 8 * block / ranks / self.values(), link / self.values()
+        memory = 8 + 8 / self.components + 8 * block / ranks / self.values()
+        return memory * max(1, ranks / len(os.sched_getaffinity(0))), link / self.values()
 
 
 def doublings(first: int, last: int) -> list[int]:

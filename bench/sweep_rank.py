@@ -26,7 +26,7 @@ def link_bytes() -> Array:
 
 def weights(cells: Array) -> Array:
     """A number from 1 to 2 for each cell."""
-    return 1 + (cells.astype(np.uint64) * SPREAD >> np.uint64(44)) / 2**20
+    return 1 + (cells.astype(np.uint64) * SPREAD >> np.uint64(12)) / 2**52
 
 
 def total(cells: Array, values: Array) -> float:
