@@ -65,6 +65,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [counts-beside-entries](counts-beside-entries.md) | What is on a tiny round's critical path, and which hops can go without a guess? |
 | [short-rounds](short-rounds.md) | For each aim of short rounds and local writes: where does the time go, what is the limit, and what was tried? |
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
+| [sweep](sweep.md) | Where does the cost of a value jump, as one thing at a time is doubled? |
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [gateways-and-laps](gateways-and-laps.md) | How does a long round on many hosts take few connections and messages, and why is there still credit? |
 | [pairwise-schedule](pairwise-schedule.md) | Where do links stand idle, and does a schedule without credit do better? |
@@ -86,8 +87,10 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [calls-against-their-bars](calls-against-their-bars.md) | Why do shared nodes and patterns miss their bars, and what did untuned calls cost? |
 | [hashed-keys](hashed-keys.md) | How can a write into 2^62 cells cost little more than sorting it? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
+| [packed-blocks](packed-blocks.md) | When is a partly full block worth a dense array? |
 | [callers-output](callers-output.md) | When is the array that a caller supplies for its block written? |
 | [reads](reads.md) | Why did a long `read` take several times as long as a request and reply in MPI? |
+| [repeats-in-a-read](repeats-in-a-read.md) | How does a read ask once for each cell, in fixed memory? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [integer-limbs](integer-limbs.md) | How can an exact sum cost one addition, and should a merger let records wait? |
 | [operations](operations.md) | How do minloc and complex sums fit entries of one word? |
@@ -114,6 +117,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [stored-on-fast-links](stored-on-fast-links.md) | Where does a stored round on a fast link spend its time? |
 | [gather-by-rank](gather-by-rank.md) | What does a gather on a fast link cost, and when do sets of slots pay? |
 | [gather](gather.md) | How are values read back once for each host, with no hot link, and in the order asked? |
+| [whole-cells](whole-cells.md) | Why was a gather of two components slower than two gathers, and what do wide rows cost? |
 | [gather-rounds](gather-rounds.md) | How does a bounded log remember rounds that commit and store nothing? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |

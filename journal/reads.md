@@ -43,4 +43,4 @@ For that, a rank grew by 49 MB on zipf, and MPI's hot owner by 1,427. A hot owne
 
 ## Left as it is
 
-A block that is too sparse for a dense array is still searched for each value. Equal cells are asked for as often as they occur.
+A block that is too sparse for a dense array is still searched for each value. Equal cells were asked for as often as they occur, [until later](repeats-in-a-read.md).

@@ -1,5 +1,7 @@
 # A result holds what was touched
 
+[Packed blocks](packed-blocks.md) has since replaced the rule of a sixteenth.
+
 **Decision.** A block is a set of spans of at most 65,536 values. A span with up to one touched value in 16 records them in a
 list of 16-bit slots, and any other in a bitmap, as a Roaring bitmap does. The values are packed span after span until they would fill
 a sixteenth of the dense array, and from then on go to their places in it. `local` makes or completes that array when it is first

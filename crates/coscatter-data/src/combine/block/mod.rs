@@ -7,7 +7,7 @@
 //!
 //! The touched values are *packed*, span after span. A block that is expected to be a third full, or to be asked for its dense array,
 //! moves them to their places in that array once they would fill a sixteenth of it. Any other keeps them packed until it is asked.
-//! journal/sparse-results.md has the options and their numbers.
+//! journal/sparse-results.md and packed-blocks.md have the options and their numbers.
 //!
 //! Invariants: spans are disjoint. In the dense array a thick span holds all its values, with the fill in the untouched ones.
 //! Whenever a range is inserted, that array has every span or does not exist.
