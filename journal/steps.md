@@ -18,15 +18,46 @@ The price is promise 33: a rank sees values of a round that may yet fail. So ste
 
 ## Figures
 
-One sum of ghosts, in µs: the median of the slowest rank, in two runs. Ranks are pinned, and the machine had five times as many busy threads as cores.
-`CORES="0 1 2 3" bench/steps ./step SHAPE SIDE one:mpi one:in one:alone` gives them. Short turns and muting are one change, and own links matter only on 2x2.
+Microseconds, bare, in two runs. Each rank is pinned, but the machine had three to five busy threads for each core, and only six cores were to be had.
+So the bars' own shapes, 1x8, 4x2 and 8x4, have not been run. `CORES="0 1 2 3" bench/steps ./step SHAPE SIDE one:mpi one:in one:alone` gives a row.
 
-| | MPI | in a step: whole turns | with short turns and own links | alone, with its commit |
+| one sum, the median of the slowest rank | MPI | in a step | over MPI (bar 1.35; 2 for tiny boxes on one host) | alone | over MPI (bar 2.5; 80 µs there) |
+|---|--:|--:|--:|--:|--:|
+| ghosts, 1x4, 8^3 | 4.8, 5.1 | 21, 24 | **4.5** | 68, 72 | |
+| 1x4, 64^3 | 104, 98 | 149, 147 | **1.47** | 207, 208 | 2.1 |
+| 2x2, 8^3 | 44, 45 | 57, 59 | 1.30 | 244, 235 | **5.4** |
+| 2x2, 64^3 | 192, 196 | 210, 214 | 1.09 | 358, 387 | 1.9 |
+| 3x2, 8^3 | 76, 80 | 97, 98 | 1.25 | 344, 345 | **4.4** |
+| 3x2, 64^3 | 259, 257 | 264, 263 | 1.02 | 490, 548 | 2.0 |
+| shared nodes, 1x4, 8^3 | 3.2, 3.4 | 18, 19 | **5.6** | | |
+| 1x4, 64^3 | 56, 53 | 87, 92 | **1.64** | | |
+| 3x2, 8^3 | 67, 67 | 78, 84 | 1.21 | | |
+| 3x2, 64^3 | 142, 156 | 218, 216 | **1.46** | | |
+| an allreduce of one value, 1x4 | 1.7, 1.4 | 13, 15 | | | |
+| 3x2 | 65, 71 | 82, 93 | | | |
+
+Between hosts the slowest 1% of calls in a step took 0.6 to 1.5 times MPI's, against a bar of 2. For tiny boxes on one host they took 7 to 8 times.
+On 1x4, Fortran adds about 1 µs to a call from C, and Python 7 to 10.
+
+| a time step with 0.9 ms of computing (`CALLS=6 LAPS=15`, `step150`) | MPI | each call alone | a step for each (bar 1.25 times MPI) | one step for all |
 |---|--:|--:|--:|--:|
-| 1x4, 8^3 | 3.9, 4.7 | 26, 35 | 21, 27 | 64, 77 |
-| 4x1, 8^3 | 54, 53 | 114, 120 | 74, 71 | 235, 233 |
-| 2x2, 8^3 | 43, 47 | 145, 154 | 57, 62 | 238, 275 |
-| 2x2, 64^3 | 199, 193 | 328, 334 | 259, 265 | 423, 448 |
+| 1x4, 8^3 | 998, 1,649 | 2,211, 1,897 | 1,388, 1,563 | 1,108, 1,105 |
+| 2x2, 8^3 | 1,224, 1,197 | 2,613, 3,002 | **1,715, 1,615** | 1,422, 1,349 |
+| 2x2, 64^3 | 2,921, 3,425 | 4,959, 6,066 | 3,547, 4,089 | 3,202, 3,580 |
+| 2x2, 8^3, stored, one run | 1,854 | 4,261 | 2,015 | 1,353 |
+
+These are means, which other programs disturb far more than medians: MPI's 1,649 and 1,854 are such runs. With longer laps its times moved by a factor of three.
+
+| each change's gain, for one sum in a step | before | after | verdict |
+|---|--:|--:|---|
+| short turns and muting, 1x4, 8^3 | 26, 35 | 21, 27 | kept |
+| the same, 4x1, where no frame is relayed | 114, 120 | 74, 71 | |
+| those and own links, 2x2, 8^3 | 145, 154 | 57, 62 | kept |
+| 2x2, 64^3 | 328, 334 | 259, 265 | |
+| no fetching ahead, 1x4, 64^3 | 175, 179 | 138, 138 | kept up to 65,536 values |
+| the same for three fields of 96^3 | 2,797, 2,844 | 3,167, 3,129 | |
+| a plain scalar loop over the lines instead, 1x4, 64^3 | 175, 179 | 173, 168 | dropped |
+| whole turns while the throttle holds bulk, 2x2, 64^3, 1,000 Mbit/s, where MPI takes 1,080 | 1,052, 1,091 | 1,083, 1,090 | dropped |
 
 ## Choices
 
@@ -44,9 +75,12 @@ One sum of ghosts, in µs: the median of the slowest rank, in two runs. Ranks ar
 - **The model** (`cargo run -p coscatter-check -- steps`) came before the code. Three ranks make any two calls, and letters arrive in any order: about 98,000 states for each shape of tree.
   No step hangs, no value is wrong, and a veto and a commit are never both proposed, though a rank may take back its yes. Each of six planted flaws is found.
 - **The simulator** (`cargo xtask sim --steps`) checks every delivered value against the sequential answer, in steps that later fail too. About 2,300 seeds passed, under all fault mixes.
+  Five planted bugs were each caught within 300 seeds: no retraction, no questions, and a letter taken whatever its round, its name or its turn.
   It does not run the short turns or the muted alarm, which belong to the runtime. The tests with real processes do.
 
 ## Left to do
 
-- Within a host a letter is still a frame. In the trial, mailboxes in shared memory halved a small time step.
-- Whole time steps and the slowest 1% of calls need a quiet machine: here MPI's own times moved by a factor of three.
+- **Mailboxes.** Within a host a letter is still a frame, which is the largest miss above. In the trial, two shared buffers for each neighbour halved a small time step.
+  They need room beside the pool, a bell for a reader who sleeps, a second look at the stamp after reading, and a question from every rank that has waited 100 ms, which the model must learn.
+- A lone allreduce is still two rounds of the data path, and could be a step of one exchange.
+- Times on a quiet machine, in the bars' shapes, with long time steps, and on many hosts.
