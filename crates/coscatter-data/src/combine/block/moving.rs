@@ -92,9 +92,10 @@ mod tests {
 
     /// Adds so many spans, of which each value in `step` holds its place. Gives the most values that one insert has moved.
     fn fill(block: &mut Block, spans: u64, step: usize) -> usize {
+        let all = |block: &Block| block.spans.values().map(|it| it.values()).sum::<usize>();
         let moved = |block: &Block| match &block.moving {
-            Some(moving) => block.packed_values() - moving.values,
-            None => block.packed_values() * usize::from(block.is_dense()),
+            Some(moving) => all(block) - moving.values,
+            None => all(block) * usize::from(block.is_dense()),
         };
         let insert = |nth| {
             let (offset, slots, before) =
@@ -110,14 +111,15 @@ mod tests {
 
     #[test]
     fn a_block_becomes_dense_without_one_long_move_and_has_its_values_wherever_it_ends() {
-        for (spans, is_dense) in [(SPANS / 16 + 3, false), (SPANS / 14 + 1, true)] {
+        let full = [(SPANS / 16 + 3, 1, false), (SPANS / 14 + 1, 1, true)];
+        for (spans, step, is_dense) in [full, [(SPANS / 8 + 3, 2, false), (SPANS / 5, 2, true)]].concat() {
             let (len, end) = (SPANS * SPAN_VALUES as u64, spans * SPAN_VALUES as u64);
             let mut block = Block::new(Type::U64, len, 0, &Recycler::default());
-            let most = fill(&mut block, spans, 1);
+            let most = fill(&mut block, spans, step);
             assert!((1..len as usize / 100).contains(&most), "{most} values moved at once");
             block.insert(end, len - end, &Run::default()).unwrap();
             assert_eq!((block.is_dense(), block.moving.is_some()), (is_dense, false));
-            assert!(block.touched::<u64>(0).eq((0..end).map(|at| (at, at))));
+            assert!(block.touched::<u64>(0).eq((0..end).step_by(step).map(|at| (at, at))));
         }
     }
 }

@@ -96,7 +96,24 @@ fn a_stopped_host_is_sent_no_more_than_its_room_and_holds_up_no_entries_between_
     let others = running.members.iter().map(|it| &it.exchange).filter(|it| it.context.me() != Rank(7));
     assert!(others.clone().all(|it| !it.is_awaited() && it.debtors().all(|rank| rank == Rank(7))));
     assert!(others.clone().any(|it| it.debtors().next().is_some()), "all that they had has fitted");
+    let held = others.map(|it| it.routed.outbox.bytes()).max().unwrap();
+    assert!(held < 150_000 / 20 * 8, "{held} bytes are more than the entries for one host");
     (running.stopped, running.members[7].is_idle) = (None, false);
+    running.finish();
+}
+
+#[test]
+fn a_host_whose_link_has_stalled_holds_up_no_entries_between_the_others() {
+    let mut running = start(LONG);
+    running.stalled = Some(Rank(7));
+    running.settle(&mut |_, _| {}).unwrap();
+    assert!(!running.is_done());
+    // Its answers need no room on its link, so it has taken all that the others had for it too.
+    for exchange in running.members.iter().map(|it| &it.exchange).filter(|it| it.context.me() != Rank(7)) {
+        assert!(exchange.is_planned() && !exchange.is_awaited() && exchange.debtors().next().is_none());
+        assert_eq!(exchange.routed.outbox.bytes(), 0);
+    }
+    (running.stalled, running.members[7].is_idle) = (None, false);
     running.finish();
 }
 

@@ -143,6 +143,15 @@ fn a_job_keeps_its_seats_against_ranks_that_meet_unheard_even_if_it_lacks_one() 
     }
 }
 
+/// Only a copy of an unused permit lets that history begin.
+#[test]
+fn a_live_job_that_meets_a_second_beginning_stops_and_names_the_commit_that_this_lacks() {
+    let (trial, members) = begin_beside_the_job(Permit::Unspent, &[]);
+    for (rank, pid) in (0..).map(Rank).zip(members) {
+        assert_eq!(trial.stop_of(pid), Some(Stop::Forked { ranks: vec![rank], round: Round(1) }));
+    }
+}
+
 #[test]
 fn leftovers_that_give_way_to_another_history_name_the_commit_that_it_lacks() {
     let (trial, members) = begin_beside_the_job(Permit::Unspent, &[1, 2]);
