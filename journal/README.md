@@ -37,6 +37,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [figures-of-0.2](figures-of-0.2.md) | How fast is release 0.2 on one machine, and which bars does it meet? |
 | [full-size](full-size.md) | How does it do on many machines? |
 | [real-machines](real-machines.md) | How does the rebuilt data path fare on 64 to 500 machines? |
+| [where-the-time-goes](where-the-time-goes.md) | Where did the time of a full-size step go before the rotation, and how far was that from a trial? |
+| [rotation-on-real-machines](rotation-on-real-machines.md) | And with the rotation? |
 | [real-machines-of-0.1](real-machines-of-0.1.md) | What did each step of 0.1 take there? |
 | [scale](scale.md) | What broke at 2,048 ranks, and what would at 16,384? |
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |
