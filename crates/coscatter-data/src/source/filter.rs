@@ -1,4 +1,4 @@
-//! What a pass keeps: a range of positions, by branch-free compaction in place, and some grains of cells, by a bitmap.
+//! A range filter, by branch-free compaction in place.
 
 use crate::plan::Lane;
 use coscatter_os::cpu::Simd;
@@ -6,47 +6,24 @@ use std::ops::Range;
 #[cfg(target_arch = "x86_64")]
 use {bytemuck::cast, std::arch::x86_64::*};
 
-/// Some of the equal parts of an array.
-pub(super) struct Grains {
-    /// The logarithm of the cells in each.
-    pub shift: u32,
-    pub bits: Vec<u32>,
-}
-
-impl Grains {
-    /// None of so many.
-    pub fn new(shift: u32, count: usize) -> Grains {
-        Grains { shift, bits: vec![0; count.div_ceil(32)] }
-    }
-
-    /// Takes whether it has each.
-    pub fn choose(&mut self, chosen: impl Iterator<Item = bool>) {
-        self.bits.fill(0);
-        chosen.enumerate().for_each(|(grain, has)| self.bits[grain / 32] |= u32::from(has) << (grain % 32));
-    }
-
-    /// Puts the `positions` of the `cells` that it lacks beyond any window. Each cell has as many.
-    #[inline(always)]
-    pub fn exclude_others<L: Lane>(&self, cells: &[L], positions: &mut [L]) {
-        let components = positions.len() / cells.len();
-        for (positions, &cell) in positions.chunks_exact_mut(components).zip(cells) {
-            let grain = (cell.into() >> self.shift) as usize;
-            let beyond = L::truncate(u64::from(self.bits[grain / 32] >> (grain % 32) & 1).wrapping_sub(1));
-            positions.iter_mut().for_each(|position| *position = beyond.max(*position));
+/// Puts the `positions` of the `cells` that lie in none of some `ranges` beyond any window. Each cell has as many.
+#[inline(always)]
+pub(super) fn exclude_others<L: Lane>(ranges: &[Range<u64>], cells: &[L], positions: &mut [L]) {
+    const GROUP: usize = 64;
+    let components = positions.len() / cells.len();
+    for (cells, positions) in cells.chunks(GROUP).zip(positions.chunks_mut(GROUP * components)) {
+        let mut least = [L::truncate(u64::MAX); GROUP];
+        for [start, end] in ranges.iter().map(|range| [range.start, range.end].map(L::truncate)) {
+            for (least, &cell) in least.iter_mut().zip(cells) {
+                *least = if (start <= cell) & (cell < end) { L::from(0) } else { *least };
+            }
         }
-    }
-
-    /// A bit for each of the `cells` that it has. Those beyond the array may have either.
-    #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    pub fn choice(&self, cells: __m256i) -> usize {
-        let grains = _mm256_srl_epi32(cells, _mm_cvtsi32_si128(self.shift as i32));
-        let words = _mm256_min_epu32(_mm256_srli_epi32::<5>(grains), cast([self.bits.len() as u32 - 1; 8]));
-        // SAFETY: an array has a cell, and so `bits` has a word. No index lies beyond the last.
-        let words = unsafe { _mm256_i32gather_epi32::<4>(self.bits.as_ptr().cast(), words) };
-        _mm256_movemask_ps(cast(_mm256_sllv_epi32(words, _mm256_andnot_si256(grains, cast([31; 8])))))
-            as usize
+        match components {
+            1 => positions.iter_mut().zip(least).for_each(|(it, least)| *it = least.max(*it)),
+            _ => positions.chunks_mut(components).zip(least).for_each(|(all, least)| {
+                all.iter_mut().for_each(|it| *it = least.max(*it));
+            }),
+        }
     }
 }
 
@@ -96,20 +73,21 @@ pub(super) fn bounds(window: &Range<u64>) -> [__m256i; 2] {
     cast([[window.start as u32 ^ 1 << 31; 8], [(window.end - window.start) as u32 ^ 1 << 31; 8]])
 }
 
-/// A bit for each of the `positions` that lies within the [`bounds`].
+/// All ones in the lanes of the `positions` that lie within the [`bounds`].
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
 #[inline]
-pub(super) fn choice(positions: __m256i, [start, width]: [__m256i; 2]) -> usize {
-    _mm256_movemask_ps(cast(_mm256_cmpgt_epi32(width, _mm256_sub_epi32(positions, start)))) as usize % 256
+pub(super) fn are_within(positions: __m256i, [start, width]: [__m256i; 2]) -> __m256i {
+    _mm256_cmpgt_epi32(width, _mm256_sub_epi32(positions, start))
 }
 
-/// The numbers of the lanes of a choice.
+/// A bit for each lane that `stays`, and the numbers of those.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
 #[inline]
-pub(super) fn lanes(choice: usize) -> __m256i {
-    _mm256_cvtepu8_epi32(cast([CHOSEN[choice % 256], [0; 8]]))
+pub(super) fn choose(stays: __m256i) -> (usize, __m256i) {
+    let choice = _mm256_movemask_ps(cast(stays)) as usize % 256;
+    (choice, _mm256_cvtepu8_epi32(cast([CHOSEN[choice], [0; 8]])))
 }
 
 /// [`filter`] for all whole groups of eight. Says how many it has read, and kept.
@@ -122,8 +100,7 @@ fn filter_eights(positions: &mut [u32], window: &Range<u64>, places: &mut [u32])
         // SAFETY: `kept <= at`, and both slices have eight items from `at` on.
         unsafe {
             let eight = _mm256_loadu_si256(positions.as_ptr().add(at).cast());
-            let choice = choice(eight, bounds);
-            let lanes = lanes(choice);
+            let (choice, lanes) = choose(are_within(eight, bounds));
             let packed = _mm256_permutevar8x32_epi32(eight, lanes);
             _mm256_storeu_si256(positions.as_mut_ptr().add(kept).cast(), packed);
             _mm256_storeu_si256(places.as_mut_ptr().add(kept).cast(), _mm256_add_epi32(lanes, first));

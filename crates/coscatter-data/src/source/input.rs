@@ -6,7 +6,7 @@
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
 use super::checksum::Checksum;
-use super::filter::{Grains, filter};
+use super::filter::{exclude_others, filter};
 use super::lines::Lines;
 use super::sieve::Sieve;
 use crate::combine::Element;
@@ -39,8 +39,8 @@ pub(super) struct Onlookers<'a, 'b> {
     pub outliers: Option<(Exponents, &'a mut usize)>,
     /// A gather has one, and its words are places in the output.
     pub sieve: Option<&'a mut Sieve<'b>>,
-    /// Those of a [rotation's](super::rotation) window.
-    pub grains: Option<&'a Grains>,
+    /// The cells of a [rotation's](super::rotation) window.
+    pub ranges: Option<&'a [Range<u64>]>,
 }
 
 /// All calls on one must name the same [`Lane`], in which it keeps its cells and positions.
@@ -91,7 +91,7 @@ impl Batch {
         &mut self,
         (writes, first): (&Writes, usize),
         (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
-        Onlookers { checksum, observer, outliers, sieve, grains }: &mut Onlookers,
+        Onlookers { checksum, observer, outliers, sieve, ranges }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
         let components = tiling.layout().components() as usize;
         if self.words.len() < components {
@@ -108,7 +108,7 @@ impl Batch {
         #[cfg(target_arch = "x86_64")]
         if let Some(window) = window.filter(|_| size_of::<L>() == 4 && observer.is_none() && sieve.is_none())
             && let Some(count) =
-                self.read_window((writes, first), (tiling, window, *grains), checksum.as_deref_mut())
+                self.read_window((writes, first), (tiling, window, *ranges), checksum.as_deref_mut())
         {
             return self.count_outliers(outliers).map(|()| count);
         }
@@ -120,7 +120,7 @@ impl Batch {
         if let Some(Observer { sampler: Some(sampler), .. }) = observer {
             sampler.add_all(cells);
         }
-        grains.inspect(|grains| grains.exclude_others(cells, positions));
+        ranges.inspect(|ranges| exclude_others(ranges, cells, positions));
         let (all, mut window) = (0..L::truncate(u64::MAX).into(), window);
         if let Some(sieve) = sieve
             && sieve.take(first, cells, positions)
@@ -207,7 +207,7 @@ impl Batch {
     fn read_window(
         &mut self,
         (writes, first): (&Writes, usize),
-        (tiling, window, grains): (&Tiling, &Range<u64>, Option<&Grains>),
+        (tiling, window, ranges): (&Tiling, &Range<u64>, Option<&[Range<u64>]>),
         checksum: Option<&mut Checksum>,
     ) -> Option<usize> {
         let begins_group = checksum.as_ref().is_none_or(|it| it.rest_of_group() == 0);
@@ -215,7 +215,7 @@ impl Batch {
         let some = first..tiling.layout().count(writes.cells).min(first + 32 * BATCH);
         let to = (&mut cast_slice_mut(&mut self.cells)[..3 * BATCH], cast_slice_mut(&mut self.places));
         let offsets = [window.start, window.end].map(|position| position / tiling.layout().ranks() as u64);
-        let (count, kept) = flat.read_window((some, offsets, grains), checksum, to);
+        let (count, kept) = flat.read_window((some, offsets), ranges, checksum, to);
         // Copies of the first cell leave the vector loops no remainders.
         let (cells, padded) = (cast_slice_mut::<_, u32>(&mut self.cells), kept.next_multiple_of(32));
         let (any, positions) = (cells[0], &mut cast_slice_mut(&mut self.positions)[..padded]);

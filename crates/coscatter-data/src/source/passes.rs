@@ -290,7 +290,7 @@ impl Passes {
         let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
         // Coarse partitions free half of their pages as they are refined, so the pool need keep none for the next lot.
         let is_due = pass.held >= if self.radix.is_coarse() { self.capacity } else { self.capacity / 2 };
-        // A rotation's windows were measured beforehand, and its grains cut across the partitions.
+        // A rotation's windows were measured beforehand, and its ranges cut across the partitions.
         pass.streams |= overflows && !pass.has_ended && self.rotation.is_some();
         if pass.has_ended {
             pass.is_emptying = true;
@@ -343,15 +343,15 @@ impl Passes {
         pass: &mut Pass,
     ) -> Result<bool, BadInput> {
         let (tiling, layout) = (&context.routes.tiling, context.routes.tiling.layout());
-        let grains = self.rotation.as_ref().map(|rotation| &rotation.grains);
-        let is_part = pass.window != (0..context.sweeps()) || grains.is_some();
+        let ranges = self.rotation.as_ref().map(Rotation::cells);
+        let is_part = pass.window != (0..context.sweeps()) || ranges.is_some();
         let window = is_part.then(|| tiling.positions(&pass.window));
         let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
         let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
         let end = pass.read + (2 * QUANTUM).div_ceil(layout.components() as usize);
         let outliers = self.scanned.zip(Some(&mut pass.outliers_left));
         let onlookers =
-            &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve, grains };
+            &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve, ranges };
         loop {
             pass.held += self.batch.offer::<L>(|positions, words| self.radix.put(pool, positions, words));
             if !self.batch.is_empty() || pass.read >= end.min(count) {

@@ -5,7 +5,8 @@
 
 use super::checksum::Checksum;
 pub(super) use super::checksum::x86::GROUP;
-use super::filter::{self, CHOSEN, Grains};
+use super::filter::{self, CHOSEN};
+use super::rotation::MOST_RANGES;
 use crate::plan::Tiling;
 use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use coscatter_base::{Cells, Writes};
@@ -68,10 +69,11 @@ impl<'a> Flat<'a> {
 
     /// Likewise, but keeps only some cells and values, until another group might not fit. Also says how many it has kept.
     ///
-    /// Those are all at these `offsets` of their blocks, and a few next to them, that lie in the `grains`. The `values` keep their width.
+    /// Those are all at these `offsets` of their blocks, and a few next to them, that lie in any `ranges` of cells. The `values` keep their width.
     pub fn read_window(
         &self,
-        (writes, offsets, grains): (Range<usize>, [u64; 2], Option<&Grains>),
+        (writes, offsets): (Range<usize>, [u64; 2]),
+        ranges: Option<&[Range<u64>]>,
         checksum: Option<&mut Checksum>,
         (cells, values): (&mut [u32], &mut [u64]),
     ) -> (usize, usize) {
@@ -81,12 +83,14 @@ impl<'a> Flat<'a> {
         let reciprocal = cast([[(reciprocal >> 16) as u32; 8], [reciprocal as u32 & 0xffff; 8]]);
         let by_offset = Offsets { reciprocal, bounds: filter::bounds(&fractions) };
         let values = &mut values[..cells.len()];
-        match (fractions.end - fractions.start <= u32::MAX.into(), grains) {
+        match (fractions.end - fractions.start <= u32::MAX.into(), ranges) {
             (true, None) => {
                 self.read_into(writes, checksum, Window { chooser: by_offset, cells, values, count: 0 })
             }
-            (is_part, Some(grains)) => {
-                let chooser = (is_part.then_some(by_offset), grains);
+            (is_part, Some(ranges)) => {
+                let mut bounds = [[all(0); 2]; MOST_RANGES];
+                bounds.iter_mut().zip(ranges).for_each(|(bounds, range)| *bounds = filter::bounds(range));
+                let chooser = (is_part.then_some(by_offset), &bounds[..ranges.len()]);
                 self.read_into(writes, checksum, Window { chooser, cells, values, count: 0 })
             }
             (false, None) => (0, 0),
@@ -246,11 +250,12 @@ impl Sink for All<'_> {
 /// In units of 2^-32, that falls short by under 2^15 for the reciprocal's rounding, and under 2^16 for that product.
 const SHORTFALL: u64 = 1 << 17;
 
-/// Tells which of eight cells a window has.
 trait Chooser {
+    /// All ones in the lanes of the `cells` that a window has.
+    ///
     /// # Safety
     /// The processor has AVX2.
-    unsafe fn choice(&self, cells: __m256i) -> usize;
+    unsafe fn stays(&self, cells: __m256i) -> __m256i;
 }
 
 struct Offsets {
@@ -261,24 +266,29 @@ struct Offsets {
 
 impl Chooser for Offsets {
     #[inline(always)]
-    unsafe fn choice(&self, cells: __m256i) -> usize {
+    unsafe fn stays(&self, cells: __m256i) -> __m256i {
         // SAFETY: the caller vouches for the instructions.
         unsafe {
             let fraction = _mm256_add_epi32(
                 _mm256_mullo_epi32(cells, self.reciprocal[0]),
                 _mm256_mullo_epi32(_mm256_srli_epi32::<16>(cells), self.reciprocal[1]),
             );
-            filter::choice(fraction, self.bounds)
+            filter::are_within(fraction, self.bounds)
         }
     }
 }
 
-impl Chooser for (Option<Offsets>, &Grains) {
+/// With the bounds of some ranges of cells.
+impl Chooser for (Option<Offsets>, &[[__m256i; 2]]) {
     #[inline(always)]
-    unsafe fn choice(&self, cells: __m256i) -> usize {
+    unsafe fn stays(&self, cells: __m256i) -> __m256i {
         // SAFETY: the caller vouches for the instructions.
         unsafe {
-            self.1.choice(cells) & if let Some(offsets) = &self.0 { offsets.choice(cells) } else { 0xff }
+            let mut stays = all(0);
+            for &bounds in self.1 {
+                stays = _mm256_or_si256(stays, filter::are_within(cells, bounds));
+            }
+            if let Some(offsets) = &self.0 { _mm256_and_si256(stays, offsets.stays(cells)) } else { stays }
         }
     }
 }
@@ -311,8 +321,7 @@ impl<C: Chooser> Sink for Window<'_, C> {
     unsafe fn take<const VALUE_BYTES: usize>(&mut self, cells: __m256i, values: [__m256i; 2]) {
         // SAFETY: the caller vouches for the instructions and the room.
         unsafe {
-            let choice = self.chooser.choice(cells);
-            let lanes = filter::lanes(choice);
+            let (choice, lanes) = filter::choose(self.chooser.stays(cells));
             let pack = |to: *mut u8, all, lanes| {
                 _mm256_storeu_si256(to.cast(), _mm256_permutevar8x32_epi32(all, lanes))
             };
