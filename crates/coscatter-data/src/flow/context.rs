@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// How many entries one stage handles before the others, and the network, have their turn.
 pub(crate) const QUANTUM: usize = 128 << 10;
+/// How much of the pool a pass is planned to fill. The rest is for pages that are not full, and for the next pass to begin in.
+pub(crate) const PASS_SHARE: f64 = 0.8;
 /// A turn that is paid in credit. With longer ones, tables would leave the cache between one host's entries and the next one's.
 const SHORT_TURN_BYTES: usize = 256 << 10;
 /// Results leave only between laps. So a round has so many, unless many hosts would then send each other short messages.
@@ -120,8 +122,9 @@ impl Context {
         let laps = sweeps.div_ceil(filling).max(fewest.clamp(1, FEWEST_LAPS) as u32);
         // Where a whole pass makes about one turn for each connection, the end of a lap would only cut those in two.
         let pool_entries = (job_config.staging_bytes() / size_of::<Entry>()) as f64;
+        let pass_bytes = ENTRY_BYTES * PASS_SHARE * pool_entries;
         let has_short_passes =
-            entries > 2.0 * pool_entries && ENTRY_BYTES * pool_entries < 1.5 * turn_bytes * self.peers as f64;
+            entries > 2.0 * pool_entries && pass_bytes < 1.5 * turn_bytes * self.peers as f64;
         self.budget.lap = if has_short_passes { longest } else { sweeps.div_ceil(laps).min(longest) };
     }
 

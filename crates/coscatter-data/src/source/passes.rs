@@ -21,7 +21,7 @@ use super::refiner::{self, Refiner};
 use super::rotation::{self, Rotation};
 use super::scan;
 use super::sieve::Sieve;
-use crate::flow::context::{Context, QUANTUM};
+use crate::flow::context::{Context, PASS_SHARE, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Served, Span};
 use crate::plan::{Exponents, Lane};
@@ -117,8 +117,7 @@ impl Passes {
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
         let mut partitions = (table_bytes / PARTITION_BYTES).min(radix::MOST_PARTITIONS);
         let mut widest = (partitions as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
-        // The rest of the pool is for pages that are not full, and for the next pass to begin in.
-        let mut capacity = pool_entries / 5 * 4;
+        let mut capacity = (PASS_SHARE * pool_entries as f64) as usize;
         let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
         let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
         let (is_on_demand, is_once) = (supply != Supply::Arrays, supply == Supply::Once);
@@ -373,7 +372,7 @@ impl Passes {
         }
         let held = counts.iter().sum::<usize>() as f64;
         let (read, writes) = (pass.earlier + pass.read, self.written / context.spec.components as usize);
-        let mut room = held * 0.8 * read as f64 / writes.max(read) as f64;
+        let mut room = held * PASS_SHARE * read as f64 / writes.max(read) as f64;
         let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
             room -= entries as f64;
             room >= 0.0
