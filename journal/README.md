@@ -71,6 +71,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [gateways-and-laps](gateways-and-laps.md) | How does a long round on many hosts take few connections and messages, and why is there still credit? |
 | [pairwise-schedule](pairwise-schedule.md) | Where do links stand idle, and does a schedule without credit do better? |
+| [rotation](rotation.md) | How do many hosts trade long messages without keeping step, and what do slow and fast links share? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [cheap-passes](cheap-passes.md) | How few passes can a long input take, and why does partitioning still cost twice what it might? |
 | [scan-and-stream](scan-and-stream.md) | How can a plan come before a long input has been read, and where does a write's time still go? |

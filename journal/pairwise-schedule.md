@@ -1,5 +1,7 @@
 # A pairwise schedule, with credit for the bound
 
+[The rotation](rotation.md) has replaced this schedule.
+
 **Decision.** Among over 16 hosts, a rank on a slow link trades in pairs, and may have only a window of turns open that its partners have not reached (`flow/schedule.rs`).
 **Credit stays**: it costs no time that we could measure, and it alone bounds memory for any input. What made the trial fast was its schedule, and not its lack of credit.
 

@@ -1,0 +1,56 @@
+# The rotation: long messages that receivers admit
+
+**Decision.** Among over 16 hosts on slow links, a sender asks before a long message, and serves the next host until it is told to go. A merger keeps its whole block open, so no sender waits for
+another's sweep. With 48 peers or more, a pass over the input serves the next few hosts, and a pair trades one turn in a whole step. This replaces [the pairwise schedule](pairwise-schedule.md).
+
+**It has ended the lockstep, and has not yet shortened the step.** That is as long as the processor time of the most starved host, and [ours has hardly fallen](rotation-on-real-machines.md).
+
+| question | chosen | others | why |
+|---|---|---|---|
+| What bounds a receiver's queues and sockets? | one room for all senders, into which it admits | credit for each connection; not reading | Credit is divided by the peers, and so is a message's length. Not reading leaves a stopped host's sockets unbounded. |
+| And short messages? | a little credit for each connection, and no ask | an ask for all | Sparse and tiny rounds would pay a round trip, and send empty messages. |
+| And among few hosts? | credit alone | admission too | Built, and [it left links idle](#what-failed). Each of a few peers can have credit for long messages. |
+| What survives a broken link? | the sender keeps a message until its one acknowledgement | none, and making it again from the input | [Receipts](receipts.md) cost about one packet in 26. Input that is read once and detours must keep their data anyway, so making it again would be a second mechanism. Reasoned, not built. |
+| What does a pass hold? | all sweeps for a window of hosts | a few sweeps for all hosts | At 500x2 a rank sends 601 messages for 2,496. With under 48 peers the messages are long either way. |
+| How does a pass find its writes? | by up to 16 ranges of cells | a bitmap of tiles | The bitmap's gather cost 1.6 ns a write in each of five passes, on AMD's family 25. |
+| When does a merger add? | in batches, tile by tile | as records come | A long message touches every tile of the block. The mirror took 33.7 ns a write for 35.1, on a busy machine. |
+
+## One design for slow and fast links
+
+Both ways share their two ends. A source partitions by the merger's host. A receiver admits into one room, gathers a batch, and adds that tile by tile into tables that stay open.
+The plan judges the links once, for all ranks, and that chooses only the middle:
+
+| | slow links: built | fast links: not built |
+|---|---|---|
+| what is scarce | bytes and packets | cores and memory bandwidth |
+| between the ends | the host sorts and combines its ranks' pages, and encodes them | pages are sent from where they lie, and only hot tiles are combined |
+| who partitions by tile | the sender | the receiver, as it fills its batch |
+| passes | one for each window of hosts | one, streamed |
+
+Fast links still take the older way, with credit and sweeps. The second column needs a record that is not sorted, and a batch that partitions it. The batch's tiles are also the jobs that threads would take.
+
+## Figures
+
+On one quiet AMD machine, in floors, before [receipts](receipts.md). Jobs ran side by side, each on four cores, with 64 MiB a rank. The builds had 16 codegen units.
+
+| storm | 05218b91: first step | later ones | the rotation: first step | later ones |
+|---|--:|--:|--:|--:|
+| `120x1 25`, 4e6 writes, 3e7 cells | 1.79, 1.83 | 1.43 to 1.61 | 2.02, 2.10 | 1.43 to 1.59 |
+| `40x2 40`, 3e6 writes, 4.7e7 cells | 1.42 to 1.58 | 1.17 to 1.22 | 1.72 to 1.75 | 1.24 to 1.32 |
+| the same with `FAULT=pauses` | | 1.14 to 1.23 | | 1.27 to 1.36 |
+| with `FAULT=stutter` | | 1.22 to 1.23 | | 1.27 to 1.48 |
+| with one link at half speed | | 1.61 to 1.71 | | 1.68 to 1.73 |
+| the mirror with `LINK=slow`, ns a write | | 49.3, 35.7, 36.2 | | 35.3, 34.1, 38.8 |
+
+```sh
+COSCATTER_BUDGET=64MiB taskset -c 0-3 bench/throttled 120x1 25 storm --writes 4e6 --cells 3e7
+LINK=slow cargo test --release -p coscatter-data --lib report_mirrored_host -- --ignored --nocapture
+```
+
+## What failed
+
+- **The guess that fewer messages would save much of our own processor time.** The mirror's messages fell to a quarter and its time did not move: that goes into reading, partitioning and sorting.
+- **Admission among 16 hosts or fewer.** A sender has too few others to serve while it waits for an answer. The simulator's tests of paused hosts found the idle links.
+- **The bitmap.** The mirror of 500x2 took 47.1 ns a write with it, and 39.3 with passes over sweeps.
+- **Other orders of serving, a longer lead of asks, and other shares of the room** gained nothing that a busy machine could show.
+- **One lap where four fit**: 1.24 floors for 1.20 on 40x2, since results leave only between laps.
