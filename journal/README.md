@@ -59,6 +59,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [level-in-time](level-in-time.md) | How does a plan keep links even in every part of a round, and not only in total? |
 | [full-links](full-links.md) | Why did links stand idle in turn while their hosts read, and how large should a pass be? |
 | [weights](weights.md) | When does a slow host get less to merge, and what can that gain? |
+| [judging-links](judging-links.md) | Who decides whether the links are fast, and from what? |
+| [full-hosts](full-hosts.md) | Why are some storms slow among 32 or 128 ranks a host? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
 | [smaller-data-path](smaller-data-path.md) | Which of its mechanisms earn their lines? |

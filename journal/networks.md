@@ -26,3 +26,6 @@ The join does not wait for them, and a failure with no frame waiting is not repo
 
 **TCP's limits** of 1, 2 and 5 s are a tenth, a fifth and half of the timeout from 10 s up. They don't shrink below that:
 the kernel allows no shorter pause, and one lost SYN takes a second.
+
+**Saying so.** A rank without the setting lists any far better network in its announcement, with port 0, and does not listen there. The same function of the roster then finds
+the one that all machines share, and rank 0 warns once. A warning from each rank's own devices would be wrong on a head node with an extra card, and beside a container bridge.

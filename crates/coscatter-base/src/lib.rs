@@ -30,7 +30,7 @@ pub use ids::{BlockId, EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mi
 pub use layout::{BoxList, Cuboid, GridError, Layout, LayoutError, Order, Subarray};
 pub use lists::{NoMemory, try_collect, try_push};
 pub use lost_stores::LostStores;
-pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
+pub use settings::{Bug, Durability, JobConfig, LinkSpeed, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};
 pub use stats::straggler::{Busy, Finish, Limit, Straggler};
 pub use stats::timeline::Timeline;

@@ -22,6 +22,16 @@ pub enum Policy {
     Dealt,
 }
 
+/// What limits a round: the links between hosts, or the cores that feed them. The answer is the same under each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LinkSpeed {
+    /// Cores are spent on saving bytes.
+    Slow,
+    /// A link takes entries faster than its host's cores could encode them.
+    Fast,
+}
+
 /// What a commit waits for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {

@@ -1,4 +1,4 @@
-//! This host's own link: the window that all peers share, and whether the link is fast.
+//! This host's own link: the window that all peers share.
 //!
 //! A frame that has arrived shows that all earlier ones have left, whomever they were for. So a peer that answers late, or never,
 //! holds up no other.
@@ -32,15 +32,6 @@ const KEPT_PACE: f64 = 0.7;
 const WITNESSES: [u32; 2] = [3, 16];
 /// A full window lets one more frame go after a round trip and so long, and in any case after so long. All may have been for the dead.
 const PATIENCE_S: [f64; 2] = [0.05, 0.5];
-/// A link that carries this much of one rank's takes less time over an entry than encoding it would.
-const FAST_BYTES_PER_S: f64 = 100e6;
-/// Only a frame that follows so much of a host's says whether the link is fast: more than a shaper lets through at once.
-const TELLING_BYTES: f64 = 192e3;
-/// It says so if it waits for less than the first, and counts against that once more for each of the second, up to so many times.
-const PROMPT_S: [f64; 2] = [0.001, 0.005];
-const MOST_VOTES: f64 = 8.0;
-/// So many bytes of a host's such frames are enough to tell, and over so many of a rank's they are forgotten.
-const VOTING_BYTES: [f64; 2] = [384e3, 16e6];
 
 /// A frame's place in this rank's bulk.
 #[derive(Clone, Copy, Default)]
@@ -65,8 +56,6 @@ pub(super) struct Outlet {
     witnesses: Option<(Option<Host>, bool, u32)>,
     /// When a trip last ended whose wait is known well.
     exact_at: Time,
-    /// The bytes that speak against a fast link, and for it.
-    votes: [f64; 2],
 }
 
 impl Outlet {
@@ -84,12 +73,6 @@ impl Outlet {
 
     pub fn guess(&mut self, bytes: f64) {
         self.window.guess(bytes.min(GUESSED_BYTES / self.ranks_on_host) as usize);
-    }
-
-    pub fn is_fast(&self) -> Option<bool> {
-        let [slow, fast] = self.votes;
-        ((slow + fast) * self.ranks_on_host > VOTING_BYTES[0] || self.window.has_narrowed())
-            .then_some(fast > slow)
     }
 
     pub fn window_bytes(&self) -> usize {
@@ -154,7 +137,6 @@ impl Outlet {
         inflow_per_s: f64,
     ) {
         self.land(place);
-        self.vote(trip, f64::from(place.usage.used_bytes));
         // One absent peer must not excuse a queue that the others show.
         if !trip.is_vague {
             self.exact_at = now;
@@ -178,16 +160,5 @@ impl Outlet {
         let is_taxed = inflow_per_s * self.ranks_on_host >= TAXING_BYTES_PER_S;
         let trip_s = (self.back_s + allowed_s).max(if is_taxed { self.took_s } else { 0.0 });
         self.window.bytes = self.window.bytes.max((KEPT_PACE * inflow_per_s * trip_s) as usize);
-    }
-
-    /// A link is fast if no queue forms on it, however little this rank's core gives it.
-    fn vote(&mut self, trip: Trip, used_bytes: f64) {
-        if used_bytes * self.ranks_on_host < TELLING_BYTES {
-            return;
-        }
-        let is_fast = trip.wait_s < PROMPT_S[0] || used_bytes > FAST_BYTES_PER_S * trip.took_s;
-        let weight = if is_fast { 1.0 } else { (trip.wait_s / PROMPT_S[1]).clamp(1.0, MOST_VOTES) };
-        self.votes = self.votes.map(|bytes| bytes / (1.0 + trip.bytes / VOTING_BYTES[1]));
-        self.votes[usize::from(is_fast)] += trip.bytes * weight;
     }
 }

@@ -266,9 +266,9 @@ impl Channels {
         self.throttle.window_bytes()
     }
 
-    /// Whether the links to other hosts take data as fast as this rank makes it, once that has been measured.
-    pub fn is_fast(&self) -> Option<bool> {
-        self.throttle.outlet.is_fast()
+    /// Whether the links to other hosts have ever had so long a queue that this rank held back.
+    pub fn has_queued(&self) -> bool {
+        self.throttle.outlet.window.has_narrowed()
     }
 
     /// Whether this host's own link is busy either way, and not only some peer's.

@@ -196,6 +196,9 @@ impl Report {
 
     /// Readies the report of `rank`'s whole subtree for its parent, or for the planner.
     pub fn conclude(&mut self, rank: Rank, round: Round, layout: Option<&Layout>, topology: &Topology) {
+        if topology.local_rank(rank) == 0 {
+            self.links.core_share.close_host();
+        }
         let Some(layout) = layout.filter(|_| self.verdict().is_ok()) else {
             (self.sample, self.summary) = (None, None);
             return;

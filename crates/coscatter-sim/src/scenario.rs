@@ -2,7 +2,7 @@
 //! that the rest happens often.
 
 use crate::agenda::{Draw, ms, us};
-use coscatter_base::{Bug, Durability, JobConfig, Policy, Round, mix};
+use coscatter_base::{Bug, Durability, JobConfig, LinkSpeed, Policy, Round, mix};
 use fastrand::Rng;
 use std::time::Duration;
 
@@ -203,6 +203,8 @@ pub struct Scenario {
     pub on_demand: bool,
     /// One in so many restarts is on a copy of its store.
     pub moves: Option<usize>,
+    /// What the user takes the links to be. Few jobs move enough for a probe, so some are told that they are fast.
+    pub links: Option<LinkSpeed>,
     pub planted: Option<Bug>,
 }
 
@@ -268,6 +270,7 @@ impl Scenario {
             several_boxes: options.several_boxes,
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
+            links: mix(seed ^ 2).is_multiple_of(3).then_some(LinkSpeed::Fast),
             planted: options.planted,
             places,
             seeds,

@@ -67,8 +67,8 @@ pub use bootstrap::config::{Config, Durability};
 pub use bootstrap::key::Key;
 pub use coscatter_base::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
 pub use coscatter_base::{
-    BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, LostStores, Op, Order,
-    Policy, Rank, Round, Stats, Timeline, Type,
+    BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, LinkSpeed, LostStores, Op,
+    Order, Policy, Rank, Round, Stats, Timeline, Type,
 };
 #[doc(hidden)]
 pub use coscatter_base::{BoxList, NoMemory};

@@ -3,6 +3,7 @@
 use super::seconds;
 use super::timeline::Timeline;
 use crate::ids::Rank;
+use crate::settings::LinkSpeed;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -95,6 +96,8 @@ pub struct Stats {
     /// How many sweeps the round had.
     pub sweeps: u64,
 
+    /// What the plan took the links to be, and so which way the round took. None on one host, and if there was no plan.
+    pub link_speed: Option<LinkSpeed>,
     /// Bytes sent to other hosts.
     pub bytes_sent: u64,
     /// Bytes received from other hosts.
@@ -103,7 +106,7 @@ pub struct Stats {
     pub bytes_shared: u64,
     /// Messages sent and received for sampling and planning.
     pub plan_messages: u64,
-    /// The part of `bytes_sent` that was for sampling and planning.
+    /// The part of `bytes_sent` that was for sampling, probing the links and planning.
     pub plan_bytes: u64,
     /// Messages sent and received for liveness, votes and the log, from the call to the outcome.
     pub commit_messages: u64,

@@ -64,6 +64,8 @@ pub struct Step {
     pub floor_seconds: Option<f64>,
     pub x_floor: Option<f64>,
     pub links: Links,
+    /// Whether the plan judged them to be fast.
+    pub took_fast_way: bool,
     /// None if no entries went between hosts, like `last_host`.
     pub first_sent: Option<FirstSent>,
     pub last_host: Option<Straggler>,
@@ -284,6 +286,7 @@ impl Step {
             floor_seconds,
             x_floor: floor_seconds.and_then(|floor| ratio(seconds, floor)),
             links: Links::new(world, &ranks),
+            took_fast_way: counts(|counts| counts.took_fast_way).most() > 0,
             first_sent: FirstSent::new(world, &ranks),
             last_host: last_host(world, &ranks),
             merger_skew: merger_skew(&ranks),

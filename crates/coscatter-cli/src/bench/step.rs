@@ -8,7 +8,7 @@ use super::memory::{Meter, Peak, page_faults};
 use super::rounds::{Phase, Rounds};
 use super::workload::untouched;
 use coscatter::observe::Finish;
-use coscatter::{Config, Layout, Stats};
+use coscatter::{Config, Layout, LinkSpeed, Stats};
 use std::time::Instant;
 
 /// The parts of a round's time, in the order of [`RankReport::stage_seconds`].
@@ -50,6 +50,7 @@ pub struct Counts {
     pub plan_bytes: u64,
     pub commit_messages: u64,
     pub passes: u64,
+    pub took_fast_way: u64,
     pub credit_stalls: u64,
     pub resends: u64,
     pub detours: u64,
@@ -68,6 +69,7 @@ impl From<&Stats> for Counts {
             plan_bytes,
             commit_messages,
             passes,
+            took_fast_way: (stats.link_speed == Some(LinkSpeed::Fast)).into(),
             credit_stalls,
             resends,
             detours,

@@ -28,6 +28,8 @@ pub(crate) struct Post<'a> {
     pub topology: &'a Topology,
     /// The most words in one part of a letter.
     pub part_words: usize,
+    /// Whether such a part holds up no heartbeat.
+    pub is_link_prompt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -214,7 +216,7 @@ impl Trades {
         let (buffers, channels) = (&self.exchange.buffers, &post.mail.channels);
         let (to, letter) = (buffers.routes[at].rank, &buffers.sent[buffers.routes[at].sent.clone()]);
         let (end, is_far) = (letter.len().min(sent + post.part_words), channels.is_far(to));
-        let is_urgent = sent == 0 && (end <= SHORT_WORDS || !is_far || channels.is_fast() == Some(true));
+        let is_urgent = sent == 0 && (end <= SHORT_WORDS || !is_far || post.is_link_prompt);
         if end > room || channels.is_congested(to) || (is_far && !is_urgent && channels.room_bytes() == 0) {
             return false;
         }

@@ -5,7 +5,7 @@ use crate::plan::LinkSpeed;
 /// What the rest of the node knows, and an exchange needs.
 #[derive(Clone, Copy)]
 pub struct Conditions {
-    /// See `Channels::is_fast`.
+    /// What this rank takes its link to be until a plan has come.
     pub link_is_fast: bool,
     /// Whether that has been measured, and is no guess.
     pub is_known_fast: bool,

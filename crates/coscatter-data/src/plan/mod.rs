@@ -27,10 +27,11 @@ pub(crate) mod tests;
 mod tiling;
 mod weights;
 
+pub use coscatter_base::LinkSpeed;
 pub use exponents::Exponents;
 pub(crate) use exponents::Usual;
 pub use lane::Lane;
-pub use links::{LinkSpeed, Links};
+pub use links::{Judge, LeastMean, Links};
 pub use moves::{Plan, Reuse};
 pub use routes::{Bucket, FEWEST_SLOTS, Routes};
 pub use sample::{Sample, Sampler};

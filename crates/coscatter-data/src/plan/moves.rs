@@ -1,11 +1,10 @@
 //! The plan, as it travels down the tree.
 
 use super::exponents::Exponents;
-use super::links::LinkSpeed;
 use super::summary::Summary;
 use super::weights::Weights;
 use super::{adaptive, dealt};
-use coscatter_base::{HotRange, JobConfig, Layout, Malformed, Policy, Rank, Topology};
+use coscatter_base::{HotRange, JobConfig, Layout, LinkSpeed, Malformed, Policy, Rank, Topology};
 use serde::{Deserialize, Serialize};
 
 /// Which ranges of cells are merged away from their owners, and by whom. By default, none.

@@ -72,6 +72,8 @@ pub struct Process {
     pub control_messages: u64,
     /// The entries that it merged for its last commit, and its weight there.
     pub merged: (u64, f64),
+    /// What the plan took the links to be there, and what this rank sent for the plan.
+    pub judged: (Option<coscatter_base::LinkSpeed>, u64),
     /// How its entries ended there.
     pub finish: Finish,
     /// Its resends and its detours, in all its commits.
@@ -240,6 +242,7 @@ impl Job {
             planted: scenario.planted,
         };
         let mut node = Box::new(Node::new(settings, boot));
+        node.set_links(scenario.links);
         if self.may_resize {
             node.allow_resize();
         }
@@ -258,6 +261,7 @@ impl Job {
             last_standing: causes::Standing::default(),
             control_messages: 0,
             merged: (0, 1.0),
+            judged: (None, 0),
             finish: Finish::default(),
             repairs: [0; 2],
             born,

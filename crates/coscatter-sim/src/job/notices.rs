@@ -53,6 +53,7 @@ impl Job {
                 if let Answer::Committed { stats, .. } | Answer::Gathered(_, stats) = &answer {
                     self.judge.stats(stats)?;
                     process.merged = (stats.entries_merged, stats.weight);
+                    process.judged = (stats.link_speed, stats.plan_bytes);
                     process.finish = Finish::of(stats);
                     process.repairs =
                         [process.repairs[0] + stats.resends, process.repairs[1] + stats.detours];

@@ -36,6 +36,10 @@ impl Job {
         let fixed = self.net.machines[self.net.ends[pid].machine].turn.filter(|_| busy);
         let takes = fixed.unwrap_or_else(|| self.agenda.rng.up_to(if busy { most } else { most / 8 }));
         node.note_work(if busy { takes } else { Time::ZERO });
+        if busy {
+            let ran = takes / (1 + self.net.machines[self.net.ends[pid].machine].core_lag);
+            node.note_core(ran, takes - ran);
+        }
         process.free_at = self.agenda.now + us(1) + takes;
         process.turn_at = Time::MAX;
         self.wake(pid, wake_at);

@@ -56,6 +56,8 @@ pub struct Machine {
     pub distance: Duration,
     /// What each turn with work takes here, if that is not drawn.
     pub turn: Option<Duration>,
+    /// How many times as long as its ranks have a core they have waited for one.
+    pub core_lag: u32,
     pub sent_bytes: u64,
     pub received_bytes: u64,
     /// Those of the posts for it, which take no time on its link.

@@ -80,6 +80,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         more_operations: false,
         on_demand: false,
         moves: None,
+        links: None,
         planted: None,
         places,
     }

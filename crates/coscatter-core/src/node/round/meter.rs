@@ -1,7 +1,7 @@
 //! What a round notes for its statistics and the next round's weights, beside what the exchange counts.
 
 use super::flow::Flow;
-use coscatter_base::{Estimates, Finish, Stats, Time, Timeline};
+use coscatter_base::{Estimates, Finish, LinkSpeed, Stats, Time, Timeline};
 use coscatter_channel::{Mail, Traffic};
 
 #[derive(Default)]
@@ -19,6 +19,7 @@ pub(super) struct Meter {
     coordinator_messages_before: u64,
     pub plan_messages: u64,
     pub plan_bytes: u64,
+    pub link_speed: Option<LinkSpeed>,
     pub estimates: Estimates,
 }
 
@@ -71,7 +72,7 @@ impl Meter {
         stats.bytes_shared = after.shared_bytes - before.shared_bytes;
         (stats.resends, stats.detours) = (after.resends - before.resends, after.detours - before.detours);
         (stats.plan_messages, stats.plan_bytes) = (self.plan_messages, self.plan_bytes);
-        stats.estimates = self.estimates;
+        (stats.link_speed, stats.estimates) = (self.link_speed, self.estimates);
         stats.timeline = self.timeline.unwrap_or_default().0;
         stats.commit_messages = mail.coordinator_messages - self.coordinator_messages_before;
         stats

@@ -27,7 +27,12 @@ impl Current {
             Stage::Stepping(step) => {
                 let (topology, part_words) =
                     (self.roster.topology(), self.settings.job_config.letter_part_bytes() / 8);
-                step.advance(&mut Post { mail: parts.mail, round, topology, part_words }, parts.letters).err()
+                let is_link_prompt = parts.gauge.is_prompt(&parts.mail.channels);
+                step.advance(
+                    &mut Post { mail: parts.mail, round, topology, part_words, is_link_prompt },
+                    parts.letters,
+                )
+                .err()
             }
             _ => parts.letters.stray(me, round),
         };

@@ -1,5 +1,6 @@
 //! What the data path puts on the links.
 
+mod links;
 mod patterns;
 mod stragglers;
 mod weights;

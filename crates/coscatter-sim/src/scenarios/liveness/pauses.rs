@@ -16,6 +16,14 @@ fn progress(seed: u64, tick: Duration) -> (Vec<Vec<u64>>, Vec<u64>) {
     let mut trial = Trial::start(scenario).unwrap();
     trial.job.net.machines[SLOW].turn = Some(48 * tick);
     let (round, mut sent, mut for_slow) = (trial.call(), vec![Vec::new(); HOSTS], Vec::new());
+    // No entries leave before the plan, and the probe of the links must not pass for some.
+    while trial.job.processes[0].node.as_ref().unwrap().status().stage != "exchanging" {
+        assert!(trial.now() < ms(60_000), "no plan comes");
+        trial.advance().unwrap();
+    }
+    trial.job.net.machines.iter_mut().for_each(|it| (it.sent_bytes, it.received_bytes) = (0, 0));
+    sent.iter_mut().for_each(|sent| sent.push(0));
+    for_slow.push(0);
     while trial.job.judge.witnesses.iter().any(|witness| witness.decided < round) {
         assert!(trial.now() < ms(60_000), "the round is jammed");
         trial.pass_time(tick).unwrap();

@@ -21,7 +21,7 @@ use crate::bootstrap::launchers::{Launch, Nearest, OUR_LAUNCHER, Placement, Vari
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;
-use coscatter_base::{Bug, JobConfig, Policy, Rank, Settings};
+use coscatter_base::{Bug, JobConfig, LinkSpeed, Policy, Rank, Settings};
 use coscatter_os::cpu::Simd;
 use start::Start;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +70,8 @@ pub struct Config {
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,
+    /// `COSCATTER_LINKS`: what the links between hosts are taken to be. By default they are measured.
+    pub links: Option<LinkSpeed>,
     /// `COSCATTER_BUDGET`: the memory that a rank may use beside its blocks. Default: 256 MiB.
     pub budget_bytes: u64,
     /// `COSCATTER_KEEP`: how many committed scatters stay readable. One fewer rounds may be open. Default: 4.
@@ -144,6 +146,7 @@ impl Default for Config {
             world: None,
             durability: Durability::default(),
             policy: Policy::default(),
+            links: None,
             budget_bytes: 256 << 20,
             keep: 4,
             simd: None,
@@ -391,6 +394,7 @@ impl fmt::Debug for Config {
             .field("world", &self.world)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
+            .field("links", &self.links)
             .field("budget_bytes", &self.budget_bytes)
             .field("keep", &self.keep)
             .field("simd", &self.simd)

@@ -3,7 +3,7 @@
 use super::{Config, Durability};
 use crate::bootstrap::text::{self, Parsed, choice, duration, number};
 use crate::error::{Error, Result};
-use coscatter_base::Policy;
+use coscatter_base::{LinkSpeed, Policy};
 use coscatter_os::cpu::Simd;
 use tracing::level_filters::LevelFilter;
 
@@ -39,6 +39,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_DEADLINE", |config, text| text::duration_or_none(text).map(|time| config.deadline = time)),
     ("COSCATTER_LOG", |config, text| choice(text, LEVELS).map(|level| config.log = level)),
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
+    ("COSCATTER_LINKS", |config, text| choice(text, LINKS).map(|links| config.links = links)),
     ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
     ("COSCATTER_RESIZE", |config, text| {
@@ -53,6 +54,11 @@ const DURABILITIES: &[(&str, Durability)] = &[("stored", Durability::Stored), ("
 
 const POLICIES: &[(&str, Policy)] =
     &[("adaptive", Policy::Adaptive), ("direct", Policy::Direct), ("dealt", Policy::Dealt)];
+
+// Measured by default, since the wrong way can take twice as long. Choosing saves a probe of about 8 ms now and then.
+// Choose where links are shaped over seconds, which no short probe sees. See journal/judging-links.md.
+const LINKS: &[(&str, Option<LinkSpeed>)] =
+    &[("measured", None), ("slow", Some(LinkSpeed::Slow)), ("fast", Some(LinkSpeed::Fast))];
 
 const SIMDS: &[(&str, Option<Simd>)] = &[
     ("best", None),

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 
 /// Reading the scheduler's account costs as much as a sleep does, so one reading serves for all within this time.
 const BETWEEN_READINGS: Duration = Duration::from_millis(16);
+/// The first pass over a large input takes a few times as long, so its report knows what share of a core it had.
+const BETWEEN_SHARES: Duration = Duration::from_millis(2);
 
 /// Cuts the engine's time into turns, each from the end of the last or of a sleep.
 #[derive(Default)]
@@ -40,13 +42,25 @@ pub(super) struct RunQueue {
     read_at: Instant,
     /// Since then, from each falling asleep until it ran again.
     slept: Duration,
+    /// The reading from which the next share counts, and when it was taken.
+    shared: (Option<[Duration; 2]>, Instant),
 }
 
 impl RunQueue {
     pub fn of_this_thread() -> RunQueue {
         let file = CloseOnFork::open(|| File::open("/proc/thread-self/schedstat")).ok();
-        let queue = RunQueue { file, runnable: None, read_at: Instant::now(), slept: Duration::ZERO };
-        RunQueue { runnable: queue.read(), ..queue }
+        let now = Instant::now();
+        let queue =
+            RunQueue { file, runnable: None, read_at: now, slept: Duration::ZERO, shared: (None, now) };
+        RunQueue { runnable: queue.runnable(), shared: (queue.read(), now), ..queue }
+    }
+
+    /// How long the thread has run, and has waited to, since this last said so. For now nothing, if that was only just.
+    pub fn share(&mut self) -> Option<[Duration; 2]> {
+        let now = Some(Instant::now()).filter(|&now| now >= self.shared.1 + BETWEEN_SHARES)?;
+        let (before, after) = (self.shared.0, self.read());
+        self.shared = (after, now);
+        after.zip(before).map(|(after, before)| [0, 1].map(|at| after[at].saturating_sub(before[at])))
     }
 
     /// Runs `sleep`, and gives how long the thread has waited for a core after it and those before it, or for now nothing.
@@ -60,17 +74,22 @@ impl RunQueue {
         }
         let (slept, before) = (std::mem::take(&mut self.slept), self.runnable);
         let awake = (now - self.read_at).saturating_sub(slept);
-        (self.runnable, self.read_at) = (self.read(), now);
+        (self.runnable, self.read_at) = (self.runnable(), now);
         let waited = |(after, before): (Duration, Duration)| after.saturating_sub(before + awake).min(slept);
         self.runnable.zip(before).map_or(Duration::ZERO, waited)
     }
 
+    fn runnable(&self) -> Option<Duration> {
+        self.read().map(|[ran, waited]| ran + waited)
+    }
+
     /// How long the thread has run and has waited to: the first two of the file's three numbers.
-    fn read(&self) -> Option<Duration> {
+    fn read(&self) -> Option<[Duration; 2]> {
         let mut text = [0; 64];
         let length = self.file.as_ref()?.read_at(&mut text, 0).ok()?;
-        let numbers = str::from_utf8(&text[..length]).ok()?.split(' ');
-        numbers.take(2).map(|nanos| nanos.parse().ok().map(Duration::from_nanos)).sum()
+        let mut numbers = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let mut next = || numbers.next()?.parse().ok().map(Duration::from_nanos);
+        Some([next()?, next()?])
     }
 }
 

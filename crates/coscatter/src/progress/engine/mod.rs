@@ -92,7 +92,7 @@ struct Parts {
 fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Parts) -> Result<Running> {
     let Parts { opened, observer, net, subscriber, clock, wall_clock } = parts;
     let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
-    let is_stored = opened.is_some();
+    let (is_stored, links) = (opened.is_some(), config.links);
     let (opened, found, beside, permit, renewal) = if let Some(opened) = opened {
         let Opened { store, found, beside, permit, renewal } = *opened;
         (Some(store), found, beside, permit, renewal)
@@ -137,6 +137,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             let mut node = Node::new(settings, boot);
             node.set_world(world, is_one_of_several);
             node.set_names_store(is_stored && names_store);
+            node.set_links(links);
             if may_resize {
                 node.allow_resize();
             }
