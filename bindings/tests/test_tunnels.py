@@ -113,6 +113,17 @@ def test_ranks_that_join_from_a_communicator_keep_to_its_network(setting, networ
     assert networks_of_communicator(COMMUNICATOR, setting) == {network}
 
 
+@pytest.mark.parametrize(
+    "setting, device, warnings", [("", "ib0", 1), ("fastest", "ib0", 0), ("vpn", "ib0", 0), ("", "eth1", 0)]
+)
+def test_a_fabric_that_is_left_unused_is_named_once_unless_the_user_has_chosen(setting, device, warnings):
+    # Without it the tunnel would report the speed of the device under it.
+    text = COMMUNICATOR.replace(" dev ib0\n        ip address", "\n        ip address").replace("ib0", device)
+    said = introduce(text, setting)
+    assert said.count("much faster network") == warnings, said
+    assert said.count(f"network of {device}; set COSCATTER_INTERFACE=fastest") == warnings, said
+
+
 def test_the_connections_of_a_rendezvous_do_not_outvote_those_of_the_communicator():
     idle = """idle = [socket.create_connection(("198.18.1.1", 7000)) if rank else listener.accept() for _ in range(3)]
     @ctypes"""

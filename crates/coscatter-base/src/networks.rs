@@ -26,6 +26,17 @@ pub struct Merit {
     pub is_fabric: bool,
 }
 
+impl Merit {
+    /// Whether a job on the `other` network should hear of this one. A device that reports no speed is only no match for a fabric.
+    pub fn is_far_above(self, other: Merit) -> bool {
+        const TIMES: u32 = 4;
+        match other.mbit {
+            0 => self.is_fabric && !other.is_fabric,
+            mbit => self.mbit / TIMES >= mbit,
+        }
+    }
+}
+
 impl Interface {
     /// Whether `ip` is in its subnet.
     pub fn is_on_link(&self, ip: IpAddr) -> bool {
@@ -41,7 +52,10 @@ impl Interface {
 /// The interfaces and ports on which a rank listens, if it has several. The first is that of its own address.
 pub type Networks = Vec<(Interface, u16)>;
 
-/// Where each of `ranks` is dialled first, if not at its own address. Each is given by its networks and its local rank.
+/// The port of a far better network on which a rank has not been asked to listen.
+pub const UNUSED: u16 = 0;
+
+/// Where each of `ranks` is best dialled, if not at its own address. Each is given by its networks and its local rank. The port may be [`UNUSED`].
 ///
 /// Interfaces that the user has listed are dealt out among a host's ranks. Otherwise all take the network that is best
 /// on the host where it is worst.
@@ -113,6 +127,14 @@ mod tests {
         ] {
             assert_eq!(second(first, other), None, "{other}");
         }
+    }
+
+    #[test]
+    fn a_network_is_far_above_one_with_a_quarter_of_its_speed_and_a_fabric_above_one_with_none() {
+        let merit = |word: &str| networks(&format!("10.0.0.1={word}"))[0].0.merit;
+        let is_far_above = |[one, other]: [&str; 2]| merit(one).is_far_above(merit(other));
+        assert_eq!([["100000", "25000"], ["10000", "1000f"], ["0f", "0"]].map(is_far_above), [true; 3]);
+        assert_eq!([["25000f", "10000"], ["10000", "0"], ["100000f", "0f"]].map(is_far_above), [false; 3]);
     }
 
     #[test]

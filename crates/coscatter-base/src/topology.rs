@@ -5,7 +5,7 @@ use super::settings::JobConfig;
 use crate::networks::{self, Networks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The most children that a rank has on its own host.
 const ARITY: usize = 8;
@@ -58,12 +58,18 @@ pub struct Roster {
     topology: Topology,
     /// By rank, or empty.
     preferred: Vec<Option<SocketAddr>>,
+    unused: Option<IpAddr>,
 }
 
 impl Roster {
     /// Where a link to `rank` is dialled first, if not at its own address.
     pub fn preferred_address(&self, rank: Rank) -> Option<SocketAddr> {
         *self.preferred.get(rank.index())?
+    }
+
+    /// Rank 0's address on a far better network than the one in use, if all of several machines have that and not all listen there.
+    pub fn unused_network(&self) -> Option<IpAddr> {
+        self.unused
     }
 
     /// The roster of `member_infos`, if they are those of ranks 0, 1, 2 and so on.
@@ -87,10 +93,18 @@ impl Roster {
             topology.spread_over(domains);
         }
         let listening = member_infos.iter().zip(topology.ranks());
-        let preferred = networks::choose(&Vec::from_iter(
+        let mut preferred = networks::choose(&Vec::from_iter(
             listening.map(|(it, rank)| (&it.networks, topology.local_rank(rank))),
         ));
-        (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology, preferred })
+        let is_unused = |it: &Option<SocketAddr>| it.is_some_and(|it| it.port() == networks::UNUSED);
+        let is_spread = member_infos.iter().any(|it| it.address.ip() != member_infos[0].address.ip());
+        let unused =
+            preferred.first().copied().flatten().filter(|_| is_spread && preferred.iter().any(is_unused));
+        if preferred.iter().any(is_unused) {
+            preferred.clear();
+        }
+        let unused = unused.map(|it| it.ip());
+        (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology, preferred, unused })
     }
 
     /// The member infos, by rank.

@@ -1,9 +1,9 @@
 //! The network interfaces of this machine.
 
 use crate::error::{Error, Result};
-use coscatter_base::networks::{Interface, Merit};
+use coscatter_base::networks::{Interface, Merit, Networks, UNUSED};
 use std::cmp::Reverse;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// How the names of InfiniBand, Slingshot, Omni-Path and Aries begin.
 const FABRICS: [&str; 4] = ["ib", "hsn", "opa", "ipogif"];
@@ -58,6 +58,26 @@ pub(crate) fn offered(setting: Option<&str>, ip: IpAddr) -> Result<Vec<Interface
         Some(list) => listed(list, ip.is_ipv4()),
         None => Ok(Vec::new()),
     }
+}
+
+/// For a rank at `address` that has been given no setting: its network, and any that are far better.
+pub(crate) fn unused(address: SocketAddr) -> Networks {
+    let all = as_good_as(address.ip());
+    let better = all.iter().filter(|it| it.merit.is_far_above(all[0].merit)).map(|&it| (it, UNUSED));
+    let networks =
+        Networks::from_iter(all.first().map(|&own| (own, address.port())).into_iter().chain(better));
+    if networks.len() > 1 { networks } else { Networks::new() }
+}
+
+/// Tells the user that the job keeps to the network of `used`, though all its machines share that of `unused`.
+pub(crate) fn warn_of_unused(used: IpAddr, unused: IpAddr) {
+    let all = list().unwrap_or_default();
+    let [used, unused] = [used, unused]
+        .map(|ip| all.iter().find(|it| it.ip() == ip).map_or(ip.to_string(), |it| it.name.clone()));
+    tracing::warn!(
+        "the job uses {used}, though all its machines share the much faster network of {unused}; set \
+         COSCATTER_INTERFACE={FASTEST} if that one may carry its data, or COSCATTER_INTERFACE={used} to stay"
+    );
 }
 
 /// That of `ip`, and the best of those that are no worse. None for the loopback.
