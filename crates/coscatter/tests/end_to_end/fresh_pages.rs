@@ -9,12 +9,17 @@ const ROUNDS: u64 = 24;
 /// What even the smallest round may take of malloc, whose heap is the program's.
 const STRAY_PAGES: u64 = 8;
 
-fn settles(budget: &str, storm: Storm, passes: RangeInclusive<u64>) {
+/// A verdict on the `links` that turned would call for other memory, and fast ones need no passes.
+fn settles([budget, links]: [&str; 2], storm: Storm, passes: RangeInclusive<u64>) {
     // Two blocks are kept, so the third round makes the last new one, or the second of its layout does.
     let first_rounds = if storm.block_cells[0] == storm.block_cells[1] { 3 } else { 4 };
     for durability in ["bare", "stored"] {
-        let settings =
-            [("COSCATTER_BUDGET", budget), ("COSCATTER_DURABILITY", durability), ("COSCATTER_KEEP", "2")];
+        let settings = [
+            ("COSCATTER_BUDGET", budget),
+            ("COSCATTER_DURABILITY", durability),
+            ("COSCATTER_KEEP", "2"),
+            ("COSCATTER_LINKS", links),
+        ];
         let job = Job::start(&[4, 4], &settings);
         job.order(&job.all(), Order::Storm(storm));
         (0..storm.rounds).for_each(|round| assert_eq!(job.agreed(&job.all()), Got::Done, "round {round}"));
@@ -41,20 +46,34 @@ fn settles(budget: &str, storm: Storm, passes: RangeInclusive<u64>) {
 
 #[test]
 fn small_rounds_use_their_memory_again() {
-    settles("256MiB", Storm { rounds: ROUNDS, writes: 1000, block_cells: [3000; 2] }, 1..=1);
+    settles(["256MiB", "measured"], Storm { rounds: ROUNDS, writes: 1000, block_cells: [3000; 2] }, 1..=1);
 }
 
 #[test]
 fn rounds_of_one_pass_use_their_memory_again() {
-    settles("64MiB", Storm { rounds: ROUNDS, writes: 1_000_000, block_cells: [1_000_000; 2] }, 1..=1);
+    for links in ["slow", "fast"] {
+        settles(
+            ["64MiB", links],
+            Storm { rounds: ROUNDS, writes: 1_000_000, block_cells: [1_000_000; 2] },
+            1..=1,
+        );
+    }
 }
 
 #[test]
 fn rounds_of_several_passes_use_their_memory_again() {
-    settles("32MiB", Storm { rounds: ROUNDS, writes: 2_000_000, block_cells: [2_000_000; 2] }, 2..=u64::MAX);
+    settles(
+        ["32MiB", "slow"],
+        Storm { rounds: ROUNDS, writes: 2_000_000, block_cells: [2_000_000; 2] },
+        2..=u64::MAX,
+    );
 }
 
 #[test]
 fn rounds_of_two_layouts_in_turn_use_their_memory_again() {
-    settles("64MiB", Storm { rounds: ROUNDS, writes: 300_000, block_cells: [1_000_000, 400_000] }, 1..=1);
+    settles(
+        ["64MiB", "slow"],
+        Storm { rounds: ROUNDS, writes: 300_000, block_cells: [1_000_000, 400_000] },
+        1..=1,
+    );
 }

@@ -8,6 +8,7 @@
 
 use super::planning::Message;
 use super::{Current, Parts, Survey};
+use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{Host, Rank, Time, Topology};
 use coscatter_channel::{HEADER_BYTES, Lane, Topic};
@@ -30,6 +31,8 @@ pub(super) struct Probe {
     until: Time,
     /// None if no other host has this rail.
     to: Option<Rank>,
+    /// The longest message. All others are its beginnings.
+    filler: Bytes,
     sent_bytes: usize,
     delivered_bytes: usize,
     /// The children whose counts are missing, and those of the others. None once they have gone up.
@@ -60,11 +63,14 @@ impl Current {
         let children = self.roster.topology().children(me);
         children.iter().for_each(|&child| self.send(parts.mail, child, &Message::Probe { until_us }));
         let left_us = until_us.wrapping_sub(parts.mail.channels.job_clock_us(now)) as i32;
+        let mut filler = encode(&(Topic::Survey(self.epoch, self.round), Message::Filler { until_us }));
+        filler.resize(filler.len() + MESSAGE_BYTES, 0);
         self.probe = Some(Probe {
             began: now,
             until_us,
             until: now + Duration::from_micros(left_us.max(0) as u64).min(Judge::LONGEST_PROBE),
             to: next_on_rail(me, self.roster.topology()),
+            filler: filler.into(),
             sent_bytes: 0,
             delivered_bytes: 0,
             gathering: Some((children.into_iter().collect(), LeastMean::default())),
@@ -106,16 +112,12 @@ impl Current {
             let flight_bytes = flight_bytes.min(most).min(self.settings.job_config.flight_bytes());
             let until_bytes = (probe.delivered_bytes + flight_bytes).min(MOST_BYTES);
             while probe.sent_bytes < until_bytes {
-                let mut message = encode(&(
-                    Topic::Survey(self.epoch, self.round),
-                    Message::Filler { until_us: probe.until_us },
-                ));
                 let bytes = (until_bytes - probe.sent_bytes).min(MESSAGE_BYTES);
-                message.resize(message.len() + bytes, 0);
+                let message = probe.filler.slice(..probe.filler.len() - MESSAGE_BYTES + bytes);
                 probe.sent_bytes += bytes;
                 self.meter.plan_bytes += (HEADER_BYTES + message.len()) as u64;
                 // As bulk it would measure how fast the channel's windows open, and would teach them from one peer alone.
-                parts.mail.send_bytes(to, Lane::Control, message.into());
+                parts.mail.send_bytes(to, Lane::Control, message);
             }
             return false;
         }
@@ -127,6 +129,7 @@ impl Current {
         if roster.topology().local_rank(me) == 0 {
             delivered.close_host();
         }
+        probe.filler = Bytes::new();
         parts.gauge.note_probe();
         if let Some(parent) = roster.topology().parent(me) {
             self.send(parts.mail, parent, &Message::Probed(delivered));
