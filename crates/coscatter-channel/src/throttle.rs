@@ -28,6 +28,8 @@ use std::time::Duration;
 
 /// What all ranks together may send to one host before anything has been measured, but each a packet.
 const FIRST_BYTES: usize = 96 << 10;
+/// So many senders fill a link that crawls even with their least windows, so its first queue swings for seconds.
+const CROWD: u32 = 32;
 /// A peer's link is guessed to take in as much as it has sent in this time, but only so many times a frame, and so much in all.
 const GUESSED_S: f64 = 0.02;
 const GUESSED_FRAMES: f64 = 8.0;
@@ -264,6 +266,13 @@ impl Channels {
     /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
     pub fn window_bytes(&self) -> usize {
         self.throttle.window_bytes()
+    }
+
+    /// Some host's link carries next to nothing. It may only be distant, so fewer than a crowd begin as ever.
+    pub fn begin_warily(&mut self) {
+        if self.size >= CROWD {
+            self.throttle.first_peer_bytes = FRAGMENT_BYTES;
+        }
     }
 
     /// Whether the links to other hosts have ever had so long a queue that this rank held back.

@@ -18,6 +18,8 @@ const CROSSING_BYTES_PER_S: f64 = 250e6;
 const PROBE: Duration = Duration::from_millis(8);
 /// A rank that gets less of a core is more likely to have been held up once than to be starved for good.
 const LEAST_SHARE: f32 = 1.0 / 16.0;
+/// A rank that delivers no more has had one packet answered at most.
+const CRAWLING_BYTES: f64 = 2e3;
 /// A verdict turns only for a rate that is so many times beyond the crossing.
 const HYSTERESIS: f64 = 1.25;
 /// The time until the next probe, in what one takes. It grows by the factor with each that agrees with the verdict.
@@ -141,6 +143,12 @@ impl Judge {
             (true, true) => (self.pause * PAUSE_GROWTH).clamp(*PAUSES.start(), *PAUSES.end()),
         };
         (self.verdict, self.next_probe_at) = (judge(best), now + (took * self.pause).min(LONGEST_PAUSE));
+    }
+
+    /// Whether some link has carried next to nothing in the last probe.
+    pub fn has_crawling_link(&self) -> bool {
+        self.verdict == Some(LinkSpeed::Slow)
+            && self.last_ratio * (Judge::CROSSING_BYTES as f64) < CRAWLING_BYTES
     }
 
     /// That of this round. On unknown links, one that is large enough for a plan saves bytes.

@@ -21,6 +21,8 @@ pub struct Plan {
     pub fan_in: Option<u32>,
     /// The verdict on the links. None if all ranks have set off without a plan.
     pub link: Option<LinkSpeed>,
+    /// Some link has carried next to nothing in the last probe.
+    pub has_crawling_link: bool,
     /// What patterns may keep from their last round.
     pub reuse: Reuse,
     /// For about how many entries it was made. 0 if nothing was sampled.
