@@ -31,16 +31,20 @@ Fast links still take the older way, with credit and sweeps. The second column n
 
 ## Figures
 
-On one quiet AMD machine, in floors, before [receipts](receipts.md). Jobs ran side by side, each on four cores, with 64 MiB a rank. The builds had 16 codegen units.
+On one quiet AMD machine, in floors: the median of three jobs in turn, and the range. Jobs ran side by side on cores of their own, with 64 MiB a rank.
+**It gains in a first step on scarce cores, and loses 6% on 40x2, where the bar was no loss.** That loss is not traced. Credit alone has it too, so it may be the schedule that we miss.
 
-| storm | 05218b91: first step | later ones | the rotation: first step | later ones |
-|---|--:|--:|--:|--:|
-| `120x1 25`, 4e6 writes, 3e7 cells | 1.79, 1.83 | 1.43 to 1.61 | 2.02, 2.10 | 1.43 to 1.59 |
-| `40x2 40`, 3e6 writes, 4.7e7 cells | 1.42 to 1.58 | 1.17 to 1.22 | 1.72 to 1.75 | 1.24 to 1.32 |
-| the same with `FAULT=pauses` | | 1.14 to 1.23 | | 1.27 to 1.36 |
-| with `FAULT=stutter` | | 1.22 to 1.23 | | 1.27 to 1.48 |
-| with one link at half speed | | 1.61 to 1.71 | | 1.68 to 1.73 |
-| the mirror with `LINK=slow`, ns a write | | 49.3, 35.7, 36.2 | | 35.3, 34.1, 38.8 |
+| stored storm | 05218b91: first step | later ones | the rotation: first step | later ones | bar |
+|---|--:|--:|--:|--:|--:|
+| `120x1 25`, 4e6 writes, 3e7 cells, 4 cores | 1.95 (1.68 to 2.55) | 1.43 (1.39 to 1.44) | 1.62 (1.61 to 1.76) | 1.40 (1.34 to 1.51) | about 1.31; 1.17 |
+| `40x2 40`, 3e6 writes, 4.7e7 cells, 7 cores | 1.30 (1.28 to 1.89) | 1.14 (1.10 to 1.19) | 1.37 (1.37 to 1.42) | 1.20 (1.19 to 1.25) | no worse |
+| the same with credit alone | | | 1.32 (1.29 to 1.39) | 1.23 (1.20 to 1.25) | |
+| with `FAULT=pauses` | 1.40 (1.37 to 1.79) | 1.20 (1.15 to 1.25) | 1.39 (1.33 to 1.40) | 1.24 (1.21 to 1.24) | no worse |
+| with one link at half speed | 2.28 (2.26 to 2.60) | 1.64 (1.63 to 1.75) | 2.35 (2.27 to 2.38) | 1.67 (1.65 to 1.69) | no worse |
+| `18x8 500`, 8e6 writes, 1.4e8 cells, 16 cores | 1.50 (1.41 to 1.50) | 1.28 (1.20 to 1.42) | 1.43 (1.37 to 1.45) | 1.26 (1.14 to 1.32) | |
+
+An earlier build, with the bitmap, no [receipts](receipts.md) and 16 codegen units, did worse on four cores for each job: 2.02 to 2.10 and then 1.43 to 1.59 on 120x1, and 1.72 to 1.75 and then 1.24 to 1.32 on 40x2.
+With `FAULT=stutter` it took 1.27 to 1.48, for 1.22. Its mirror with `LINK=slow` took 35.3, 34.1 and 38.8 ns a write, for 49.3, 35.7 and 36.2, where the bar is 0.6 times as much.
 
 ```sh
 COSCATTER_BUDGET=64MiB taskset -c 0-3 bench/throttled 120x1 25 storm --writes 4e6 --cells 3e7
@@ -53,4 +57,5 @@ LINK=slow cargo test --release -p coscatter-data --lib report_mirrored_host -- -
 - **Admission among 16 hosts or fewer.** A sender has too few others to serve while it waits for an answer. The simulator's tests of paused hosts found the idle links.
 - **The bitmap.** The mirror of 500x2 took 47.1 ns a write with it, and 39.3 with passes over sweeps.
 - **Other orders of serving, a longer lead of asks, and other shares of the room** gained nothing that a busy machine could show.
+- **Sleeping 4 ms at a time, deaf to the host's other ranks,** to wake less often. On 18x8 the job's processor time rose by 3 to 7%, where like jobs differ by 5%.
 - **One lap where four fit**: 1.24 floors for 1.20 on 40x2, since results leave only between laps.
