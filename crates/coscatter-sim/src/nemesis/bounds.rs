@@ -149,8 +149,8 @@ mod tests {
             has_patterns: true,
             ..Scenario::new(7_200_761, &Options { fault_mix: Some(FaultMix::Single), ..Options::default() })
         };
-        let [empty, large] = [0, 10_000].map(|writes| {
-            let shape = Shape::sum(Pattern::Towards(0), writes, 30_000, scenario.size());
+        let [empty, large] = [0, 30_000].map(|writes| {
+            let shape = Shape::sum(Pattern::Towards(0), writes, 90_000, scenario.size());
             super::Trial::time_exchange(scenario.clone(), shape).unwrap()
         });
         assert!(large > 2 * empty, "{large:?} against {empty:?}");
