@@ -291,7 +291,7 @@ impl Rounds<'_> {
         };
         let (rounds, id) = (1 + u64::from(call.update == Update::LongAllreduce), self.calls + 1);
         self.announce(rounds, json!({"update": call.update, "array": salt}));
-        let deadline = self.start_waiting(id, rounds == 1);
+        let deadline = self.start_waiting(id, halo.is_some());
         let updated = Attempt { client, call, id, step, salt, deadline }.make(halo.as_ref());
         self.hear_rounds(rounds, updated.map(|digest| json!({"array": digest})))
     }
