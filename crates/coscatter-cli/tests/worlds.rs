@@ -17,6 +17,7 @@ mod stores;
 use common::{Ended, Job, eventually, run};
 use coscatter::{Config, Fault, Layout, Options, Sum, World};
 use rustix::process::{Signal, getpid, kill_process};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use tempfile::{TempDir, tempdir};
 const STEPS: u64 = 3;
 
 /// Runs a world for each input in `INPUT`. `AT` has words such as `10:1:step:die`: an input, a rank, a point and a deed.
+/// With `THEN`, it ends by an `exec` of itself on that input.
 #[test]
 #[ignore = "not a test: the others start it as their ranks"]
 fn rank() {
@@ -49,6 +51,11 @@ fn rank() {
             std::thread::sleep(Duration::from_millis(50));
         }
         at(input, world.rank(), "end");
+    }
+    if let Ok(next) = std::env::var("THEN") {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(std::env::args().skip(1)).env("INPUT", next).env_remove("THEN");
+        panic!("{}", command.exec());
     }
 }
 

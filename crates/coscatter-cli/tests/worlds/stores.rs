@@ -33,6 +33,11 @@ fn cases_without_names_do_not_share_a_named_store_within_a_launch() {
 }
 
 #[test]
+fn a_program_that_becomes_its_next_case_by_exec_does_not_resume_its_first() {
+    assert_second_refused(&with_store(2, &tempdir().unwrap(), "", "export THEN=10; only 1"), 2, USED_NAME);
+}
+
+#[test]
 fn a_world_of_one_does_not_resume_the_crashed_case_before_it_in_the_default_store() {
     let home = tempdir().unwrap();
     let text = "case_ 1 && exit; case_ 10; COSCATTER_RESTARTS=1 case_ 10; kill -9 $$";

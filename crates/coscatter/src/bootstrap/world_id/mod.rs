@@ -98,11 +98,13 @@ impl Joining {
         let start = config.start.as_ref().map(|it| (&it.launch, it.restarts));
         let name = digest(&(start, &config.launch_id, name));
         let this_use = digest(&(name, config.restarts));
-        if !used::claim(launcher, is_child, name, this_use)? {
+        let is_unused = used::claim(launcher, is_child, name, this_use)?;
+        // If the earlier process still runs, that is the better thing to say.
+        joining.reservation = used::reserve(this_use)?.map(Arc::new);
+        if !is_unused {
             return Err(used_name("an earlier process of this rank has used this world's name"));
         }
         joining.is_one_of_several |= is_child;
-        joining.reservation = used::reserve(this_use)?.map(Arc::new);
         Ok(joining)
     }
 

@@ -14,8 +14,8 @@ use std::io;
 
 /// False if the rank has made `this_use` before, or has been refused any use of that `name`.
 ///
-/// No process follows the one that the launcher started, so only a child's use is recorded. But a shell may have become
-/// its own last case, by `exec`.
+/// The process that the launcher started may go on to another case too, by `exec` or in a child. So the ledger records
+/// its use, if there is room. It leaves no note: under other launchers, that case is refused the store unless it is given the id.
 pub(super) fn claim(launcher: &str, is_child: bool, name: u64, this_use: u64) -> Result<bool> {
     let judge = |has: &dyn Fn(u64) -> bool, add: &dyn Fn(u64) -> io::Result<()>| {
         if has(name) || has(this_use) {
@@ -27,6 +27,9 @@ pub(super) fn claim(launcher: &str, is_child: bool, name: u64, this_use: u64) ->
     };
     if let Some(ledger) = Ledger::of_launcher().filter(|_| launcher == OUR_LAUNCHER) {
         let judged = ledger.words().and_then(|words| judge(&|it| words.contains(&it), &|it| ledger.add(it)));
+        if !is_child && matches!(judged, Ok(true)) {
+            let _ = ledger.add(this_use);
+        }
         return judged.map_err(|error| Error::from_io("telling the launcher of this world", error));
     }
     let pid = script_of(launcher).unwrap_or_else(|| std::process::id().to_string());
