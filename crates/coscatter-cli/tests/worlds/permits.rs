@@ -41,6 +41,17 @@ fn a_second_launch_is_refused_the_store_of_the_first_and_the_command_that_it_pri
 }
 
 #[test]
+fn no_job_is_made_on_stores_that_record_no_id_since_it_would_resume_them() {
+    let home = tempdir().unwrap();
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../coscatter/tests/stores/0.1.0");
+    assert!(Command::new("cp").args(["-r", old, "results"]).current_dir(&home).status().unwrap().success());
+    let before = files(home.path());
+    let not_made = new(&home.path().join("results"));
+    assert!(not_made.stdout.is_empty() && not_made.stderr.contains("set COSCATTER_JOB to"), "{not_made:?}");
+    assert!(files(home.path()) == before);
+}
+
+#[test]
 fn an_id_begins_its_job_once_and_only_in_the_folder_that_it_was_made_for() {
     let home = tempdir().unwrap();
     let elsewhere = format!("--job {}", new(&home.path().join("other")).stdout.trim());

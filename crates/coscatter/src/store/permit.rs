@@ -4,7 +4,7 @@
 //! no permit. `coscatter-check` shows when it must be spent.
 
 use super::entries::open_in;
-use super::job::{job_in_store, name_digest};
+use super::job::{has_unrecorded_job, job_in_store, name_digest};
 use super::loose::{read_in_store, write_in_store};
 use super::owner::quoted;
 use super::path;
@@ -32,6 +32,11 @@ pub fn new_job(store: Option<&Path>) -> Result<String> {
         let problem = format!(
             "it has the job `{job}`. To resume that, set COSCATTER_JOB={id}. Otherwise give another folder"
         );
+        return Err(failure(io::Error::other(problem)));
+    }
+    if has_unrecorded_job(store) {
+        let problem = "it has a job whose id it does not record. To resume that, set COSCATTER_JOB to the id of its other \
+                       stores, or to any name if they have none. Otherwise give another folder";
         return Err(failure(io::Error::other(problem)));
     }
     grant(store, &id).map_err(failure).map(|()| id)
