@@ -197,6 +197,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [outside-check-of-0.2](outside-check-of-0.2.md) | Does the code of 0.2 keep its promises, and is each changed test as strict? |
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [second-look-stores-and-bindings](second-look-stores-and-bindings.md) | Do upgrades, state files, launchers and the bindings hold when somebody else tries to break them? |
+| [second-look-job-id](second-look-job-id.md) | With one id for each job, can somebody else still get a wrong sum or a second history? |
 | [second-look-worlds](second-look-worlds.md) | Can somebody else still get two cases summed, or a store lost? |
 | [export](export.md) | How is a result put together from stores alone, and which round may be trusted? |
 | [spares](spares.md) | Who decides that a spare takes over a host, and how is no block given up for it? |

@@ -72,7 +72,7 @@ So do the restarts of `torchrun` on a store, and a job that shrinks in place. Th
 
 ## What no rule can see
 
-- Cases within one process, or with one name, of which a rank skips the first. Up to the sum, each rank does just what it does in a right job. The second case is refused in every run.
+- Cases within one process, or with one name, of which a rank skips the first. Up to the sum, each rank does just what it does in a right job. The second case is refused in every run that comes to both.
 - [Snapshots beside hung originals.](bug-snapshots-beside-hung-originals.md) A snapshot copies the id and all else.
 - A copy of a folder whose permit is unused, a running job's id that is given to another case, and a bare job that uses an id again. None is a default.
 
