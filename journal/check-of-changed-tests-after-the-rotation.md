@@ -1,6 +1,6 @@
 # The check of changed tests, after the job's id, the rotation and steps
 
-Five checks had become weaker. Two are strict again, and three stay weaker, since the product now does less. A model that wrote none of the changes read each one, from 05218b91 on.
+Seven checks had become weaker. Two are strict again, and five stay weaker. A model that wrote none of the changes read each one, from 05218b91 to b4c1a407.
 Rows marked * were in no author's list.
 
 | change | verdict |
@@ -10,6 +10,10 @@ Rows marked * were in no author's list.
 | `a_job_that_has_resumed_keeps_its_seats_…` | **Weaker, on purpose.** Ranks with the id on empty stores now take the live job's seats, as they do of any other. The commit is checked on every rank, and so is one more round. |
 | a host whose link has stalled, among many: only a stopped host was left, with no bound on what the others hold | **Weaker. Restored,** both. |
 | `a_block_becomes_dense_without_one_long_move_…` had only full spans* | **Weaker. Restored** with spans that are half full. An eighth now stays packed. |
+| `fresh_pages.rs` names the links' speed for its three large cases* | **Weaker.** The bounds are the same, but no large round is held to them under the default, where a verdict can turn. |
+| the simulator's umpire accepts *nothing to resume* | **Weaker,** narrowly. It does so once most voters' disks are lost, though the stop is right only if all stores are. Such a job could already end as *log lost*. |
+| the chaos client records no deadline for an allreduce | Right: it had never given one. It draws fewer numbers now, so a seed with allreduces plays another story than before. |
+| the large round of `bounds.rs` is three times as large; `pauses.rs` counts from the plan; the channel's verdict on its link | As strict. An empty round still fails the first, the second has the same limits, and the probe has nine tests in place of the third. |
 | `CODE_BYTES` rose from 7 to 9 MiB | An honest correction: see below. |
 | the three other tests of the pairwise schedule | The schedule and its window are gone. The test of jams has the same seeds and jobs, and what a receiver admits has a bound. |
 | the flood; the share for credit; `counts.rs`; `lagging.rs` | As strict. The flood runs on both kinds of link, and keeps its upper bounds on each. An ask is allowed only where entries follow. |
@@ -18,7 +22,7 @@ Rows marked * were in no author's list.
 | two cases of one name, of which a rank loses the first; snapshots beside hung originals | Still wrong. They moved from the known issues to the README's limits. The first has lost its test under a script, and keeps the one within a process. |
 | a halo's `begin` no longer waits, so its `wait` is in doubt; the simulator judges a halo as a step | As strict: the same failure, and the same bits in each field. |
 | 65,537 components for 1,025; the block that can't be loaded; when a block is dense | They follow the new limits. |
-| the chaos checks; open tables, receipts, reads and gathers | No limit, seed, timing or workload is eased. |
+| the other chaos checks; open tables, receipts, reads and gathers | No limit, seed, timing or workload is eased. |
 | `tests/README.md` | Each test that it names exists. One pattern had matched none since before 0.2, and is mended. |
 
 ## The memory bound
