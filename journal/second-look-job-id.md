@@ -1,12 +1,13 @@
 # A second look at the job's id
 
-**Decision.** [One id for each job](job-id.md) was tried by a reviewer who had not written it. Two kinds of wrong answer now end in a refusal.
-Three rarer faults are known issues, and two limits are stated more fully. No two jobs were summed, and no rank summed alone.
+**Decision.** [One id for each job](job-id.md) was tried by a reviewer who had not written it. Three kinds of wrong answer now end in a refusal.
+Two rarer faults are known issues, and two limits are stated more fully. No two jobs were summed, and no rank summed alone.
 
 | what went wrong | it gave | options | chosen |
 |---|---|---|---|
 | Under `coscatter run`, a program goes on to a second case with the same name, by `exec` or in a child. Only children's names were recorded, so it resumed the first. | 2, for 20 | Record every use in the ledger. Or in notes too, for other launchers: those need room in `/dev/shm`, and there a case without the id is already refused the store. | the ledger |
 | `coscatter new` made a job in a folder whose stores record no id, as those of `0.1.0` in the fixtures. The new job resumed them. | 2, for 20 | `new` refuses the folder. Or an unspent permit refuses such stores: that would also refuse the upgrade step that writes `job-id`. | `new` refuses |
+| Rank 0's folder is empty, and the two other machines have such stores. | 3, for 30 | Rank 0 refuses the recovery while its permit is unspent. Or an unversioned store refuses any id of the drawn form, since it is older than those. | the store refuses |
 
 ## What stays
 
@@ -14,7 +15,6 @@ Three rarer faults are known issues, and two limits are stated more fully. No tw
 |---|---|---|
 | The whole store is deleted under a launcher that drew the id, and all ranks are restarted. The launcher is still the permit. | steps 1 to 7 twice, with right sums | The ledger could record a spent permit. It would also have to forget it at a close, and would refuse scripts that clear their store. |
 | Two launches with one id start at once in `results/1` and `results/10`. Each reads the permit as it opens its store, and spends it later. | two beginnings, with right sums | An exclusive mark comes too late, since the epoch is saved first. It needs a lock, and a new run of the model. |
-| Rank 0's folder is empty, and the two other machines have stores that record no id. | 3, for 30 | Those ranks cannot see that the permit is unspent. Rank 0 would have to refuse the recovery. |
 | A loop of cases with one name skips those that are finished. It is restarted after the first, or is resumed by the command that its refusal prints. | 2, for 20 | It looks just like a restart of the first case. It is a limit. |
 | `job-id` alone is copied to another folder after the job has begun. | a second beginning | That file is the permit. It is a limit. |
 

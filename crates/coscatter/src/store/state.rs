@@ -103,6 +103,14 @@ pub(super) fn peek(directory: &File) -> Option<(u64, Bytes)> {
     newest_slot(&bytes).map(|(_, slot)| (slot.id, Bytes::copy_from_slice(&slot.state)))
 }
 
+/// Whether the store in `directory` has an intact state from before formats had versions, and stores recorded their job.
+pub(super) fn is_unversioned(directory: &File) -> bool {
+    newest(directory).is_ok_and(|file| {
+        let has_header = file.bytes.chunks(SLOT_BYTES).any(|it| super::format::Format::of(it).is_some());
+        !has_header && newest_slot(&file.bytes).is_some()
+    })
+}
+
 /// Whether a job may count on the state of the store at `path`, which is one of so many `here`. One that can't be read may be needed.
 pub(super) fn may_be_needed(path: &std::path::Path, here: usize) -> bool {
     File::open(path).and_then(|directory| newest(&directory)).map_or(true, |file| {
