@@ -1,6 +1,6 @@
 # The check of changed tests, after the job's id, the rotation and steps
 
-Seven checks had become weaker. Two are strict again, and five stay weaker. A model that wrote none of the changes read each one, from 05218b91 to b4c1a407.
+Seven checks had become weaker. Three are strict again, and four stay weaker. A model that wrote none of the changes read each one, from 05218b91 to b4c1a407.
 Rows marked * were in no author's list.
 
 | change | verdict |
@@ -11,7 +11,7 @@ Rows marked * were in no author's list.
 | a host whose link has stalled, among many: only a stopped host was left, with no bound on what the others hold | **Weaker. Restored,** both. |
 | `a_block_becomes_dense_without_one_long_move_…` had only full spans* | **Weaker. Restored** with spans that are half full. An eighth now stays packed. |
 | `fresh_pages.rs` names the links' speed for its three large cases* | **Weaker.** The bounds are the same, but no large round is held to them under the default, where a verdict can turn. |
-| the simulator's umpire accepts *nothing to resume* | **Weaker,** narrowly. It does so once most voters' disks are lost, though the stop is right only if all stores are. Such a job could already end as *log lost*. |
+| the simulator's umpire accepts *nothing to resume* | **Weaker. Restored.** It did so once most voters' disks were lost, and now only if all are. |
 | the chaos client records no deadline for an allreduce | Right: it had never given one. It draws fewer numbers now, so a seed with allreduces plays another story than before. |
 | the large round of `bounds.rs` is three times as large; `pauses.rs` counts from the plan; the channel's verdict on its link | As strict. An empty round still fails the first, the second has the same limits, and the probe has nine tests in place of the third. |
 | `CODE_BYTES` rose from 7 to 9 MiB | An honest correction: see below. |

@@ -126,10 +126,9 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let is_twin = |&older: &Pid| job.are_twins(older, pid) && has_member(older);
     let twin = (0..pid).find(is_twin);
     match stop {
-        // A job begins only once, so one that has lost every store stops too.
-        Stop::LogLost { .. } | Stop::NothingToResume if job.judge.losses.exceed_the_log() => {
-            Ok(Some(Ending::LogLost))
-        }
+        Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
+        // A job begins only once.
+        Stop::NothingToResume if job.judge.losses.include_all() => Ok(Some(Ending::LogLost)),
         // The operator declares those disks lost, as the error says to.
         Stop::StoresMissing { stores, .. } if process.had_cause => {
             job.declared = Some(stores.clone());

@@ -111,6 +111,10 @@ impl Losses {
         self.are_most_voters(|voter| self.lost.contains(voter))
     }
 
+    pub fn include_all(&self) -> bool {
+        self.topologies.iter().any(|it| it.ranks().all(|rank| self.lost.contains(&rank)))
+    }
+
     /// Whether most voters are on lost disks or on copies, neither of which shuts out the old process.
     pub fn leave_the_log_unfenced(&self) -> bool {
         self.are_most_voters(|voter| self.lost.contains(voter) || self.copied.contains(voter))
