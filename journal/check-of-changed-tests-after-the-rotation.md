@@ -25,6 +25,9 @@ Rows marked * were in no author's list.
 | the other chaos checks; open tables, receipts, reads and gathers | No limit, seed, timing or workload is eased. |
 | `tests/README.md` | Each test that it names exists. One pattern had matched none since before 0.2, and is mended. |
 
+One later change has had no second reader. `a_merger_that_gives_no_credit_…` stops a rank just after its report, and failed: the plan now waits for that rank's probe, so no sender runs out of credit.
+It now runs with slow and with fast links, which need no probe. A new test runs the default, where the rank is named as *not answering*.
+
 ## The memory bound
 
 `peak.c` ran on eight ranks, with release builds of 05218b91 and 2406dc6b. These are the KiB of the rank with the highest peak.

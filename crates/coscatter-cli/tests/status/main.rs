@@ -172,14 +172,15 @@ fn a_frozen_rank_is_named_though_it_holds_the_only_seed() {
     assert!(job.text().contains("failed: rank 1 is unreachable"));
 }
 
-#[test]
-fn a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm() {
+/// Stops rank 2 once it has reported its call of a large round, and lets that round go on.
+fn stop_a_merger(links: &str) -> Scripted {
     // Senders get only their credit ahead of a stopped rank, and that shrinks with the budget.
     let settings = [
         ("CELLS", "8000000"),
         ("COSCATTER_BUDGET", "9MiB"),
         ("COSCATTER_DURABILITY", "bare"),
         ("COSCATTER_STORE", ""),
+        ("COSCATTER_LINKS", links),
     ];
     // Rank 2 holds the seed, so it is the one that says when it has reported its call.
     let job = Scripted::with_seed_at(2, &settings);
@@ -192,11 +193,29 @@ fn a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm() {
     job.until("/asked/rank", json!(2));
     job.signal(2, Signal::STOP);
     job.release(3);
-    assert_eq!(job.until_waiting_for(2, "out_of_credit")["stage"], "exchanging");
+    job
+}
+
+fn wake_the_merger(job: &Scripted) {
     assert_eq!(job.until_waiting_for(2, "not_answering")["waiting_for"][0]["why"], "not_answering");
     job.signal(2, Signal::CONT);
     job.run_to(2);
     assert!(!job.job.stderr().contains("restart"), "a rank got a wrong sum");
+}
+
+#[test]
+fn a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm() {
+    // With no probe of the links, the plan does not wait for the stopped rank.
+    for links in ["slow", "fast"] {
+        let job = stop_a_merger(links);
+        assert_eq!(job.until_waiting_for(2, "out_of_credit")["stage"], "exchanging");
+        wake_the_merger(&job);
+    }
+}
+
+#[test]
+fn a_rank_that_stops_before_the_probe_of_the_links_is_named() {
+    wake_the_merger(&stop_a_merger("measured"));
 }
 
 #[test]
