@@ -43,6 +43,16 @@ On one quiet AMD machine, in floors: the median of three jobs in turn, and the r
 | with one link at half speed | 2.28 (2.26 to 2.60) | 1.64 (1.63 to 1.75) | 2.35 (2.27 to 2.38) | 1.67 (1.65 to 1.69) | no worse |
 | `18x8 500`, 8e6 writes, 1.4e8 cells, 16 cores | 1.50 (1.41 to 1.50) | 1.28 (1.20 to 1.42) | 1.43 (1.37 to 1.45) | 1.26 (1.14 to 1.32) | |
 
+A second race, once [a probe judged the links](judging-links.md), gave the same. The first run of 05218b91 was disturbed. Later steps are the median of six, and for 4x8 of nine.
+
+| | 05218b91: first step; later ones | now | bar |
+|---|--:|--:|--:|
+| 120x1, floors | 1.85; 1.45 | 1.71; 1.40 | about 1.31; 1.17 |
+| 40x2 | 1.41; 1.13 | 1.42; 1.19 | no worse |
+| the same with 2 laps; with 8; with no batch: later steps | | 1.25; 1.19; 1.21 | |
+| `bench/throttled 4x8 0 storm --writes 4e7 --cells 3.125e7`, seconds | 1.92; 1.57 | 1.70; 1.52 | 0.6 times as long |
+| the same for calm | 1.93; 1.77 | 1.89; 1.80 | 0.6 times as long |
+
 An earlier build, with the bitmap, no [receipts](receipts.md) and 16 codegen units, did worse on four cores for each job: 2.02 to 2.10 and then 1.43 to 1.59 on 120x1, and 1.72 to 1.75 and then 1.24 to 1.32 on 40x2.
 With `FAULT=stutter` it took 1.27 to 1.48, for 1.22. Its mirror with `LINK=slow` took 35.3, 34.1 and 38.8 ns a write, for 49.3, 35.7 and 36.2, where the bar is 0.6 times as much.
 
