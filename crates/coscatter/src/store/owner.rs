@@ -56,6 +56,11 @@ pub(crate) fn world_name<'a>(job: &str, given: Option<&'a str>) -> &'a str {
     given.filter(|&name| name != job).unwrap_or(MAIN_WORLD)
 }
 
+/// Whether `id` has the form of those that `new_job` draws.
+pub(super) fn is_drawn(id: &str) -> bool {
+    u64::from_str_radix(id, 16).is_ok_and(|it| format!("{it:016x}") == id)
+}
+
 /// A name that is too long gets a digest for its end.
 fn shorten(name: &str) -> String {
     if name.len() <= MAX_WORLD_BYTES {

@@ -42,11 +42,6 @@ pub fn new_job(store: Option<&Path>) -> Result<String> {
     grant(store, &id).map_err(failure).map(|()| id)
 }
 
-/// Whether `id` has the form of those that [`new_job`] draws.
-pub(super) fn is_drawn(id: &str) -> bool {
-    u64::from_str_radix(id, 16).is_ok_and(|it| format!("{it:016x}") == id)
-}
-
 /// Lets the job with this `id` begin in `store`.
 pub fn grant(store: &Path, id: &str) -> io::Result<()> {
     write_in_store(store, FILE, &format!("{id}\n"))
