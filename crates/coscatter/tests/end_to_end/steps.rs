@@ -263,6 +263,27 @@ fn a_deadline_inside_a_step_names_the_late_neighbour_and_fails_the_step() {
 }
 
 #[test]
+fn a_begun_call_gives_its_values_after_a_commit_that_was_in_doubt_and_went_through() {
+    let barrier = Barrier::new(2);
+    job(&[1, 1], |world| {
+        let (halo, mut field, step) = (ring(world), [1; 3], world.step().unwrap());
+        let pending = halo.begin(Sum, [&mut field]).unwrap();
+        assert!(pending.ready_within(crate::harness::PATIENCE));
+        if world.rank() == 1 {
+            let doubt = step.commit_within(Some(Duration::from_millis(500))).unwrap_err();
+            barrier.wait();
+            assert!(matches!(doubt, Error::InDoubt { round: Round(1), .. }), "{doubt}");
+            world.outcome(Round(1), None).unwrap();
+        } else {
+            barrier.wait();
+            step.commit().unwrap();
+        }
+        pending.wait([&mut field]).unwrap();
+        assert_eq!(field, [1, 3, 1]);
+    });
+}
+
+#[test]
 fn many_calls_may_be_open_and_are_waited_for_in_any_order_even_after_the_commit() {
     job(&[2, 1], |world| {
         let halo = ring(world);
