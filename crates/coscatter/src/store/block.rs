@@ -199,6 +199,13 @@ pub(super) fn peek(mut input: impl Read) -> Option<BlockId> {
     (release != Some(Release::Unversioned) || read_record(&mut input, &title, 0).is_ok()).then(|| title.id())
 }
 
+/// Whether a file begins as an intact block from before formats had versions.
+pub(super) fn is_unversioned(mut input: impl Read) -> bool {
+    read_title(&mut input).is_ok_and(|(title, release)| {
+        release == Some(Release::Unversioned) && read_record(&mut input, &title, 0).is_ok()
+    })
+}
+
 /// The sync mark that a decoded block's file lacks, if it does.
 pub(super) fn missing_mark(mut input: impl Read + Seek, index: &Index) -> io::Result<Option<SyncMark>> {
     input.rewind()?;
