@@ -3,6 +3,7 @@
 
 import argparse
 import copy
+import itertools
 import os
 import shutil
 import sys
@@ -13,6 +14,7 @@ import checker
 import doctored_calls  # noqa: F401 (it adds to DOCTORS)
 import doctored_checkpoints
 import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
+import doctored_steps
 import doctored_unstored
 import resizing
 from checker.history import History
@@ -42,6 +44,12 @@ SCENES = {
     22_000_001: (6, "unstored calls checked"),
     23_000_000: (1, "drain until takeover"),
     23_000_001: (1, "kill until takeover"),
+    27_000_000: (8, "values checked in steps that failed"),
+}
+# The same for jobs at full traffic. They run last and one at a time, so that they starve no other job.
+FULL_TRAFFIC = {
+    25_000_000: (6, "calls that waited for room on slow links"),
+    25_000_001: (6, "calls on fast links"),
 }
 # Cut off are rank 0, an owner with its partner, and half of the hosts. `resizing.py` deals all 31.
 PARTITIONS = [0b00001, 0b01010, 0b00111]
@@ -68,7 +76,7 @@ def keeps_its_promises(out, seed):
 
 
 def scenes_keep_their_promises(out, seed):
-    seconds, aim = SCENES[seed]
+    seconds, aim = (SCENES | FULL_TRAFFIC)[seed]
     folder, history, violations = run_job(out, seed, seconds)
     report = Report()
     report.add(history)
@@ -154,6 +162,7 @@ def main():
         tests += [testbeds.submit(doctored_records_are_caught, out)]
         tests += [testbeds.submit(doctored_records_are_caught, out, 13_000_001, doctored_checkpoints.DOCTORS)]
         tests += [testbeds.submit(doctored_records_are_caught, out, 22_000_000, doctored_unstored.DOCTORS)]
+        tests += [testbeds.submit(doctored_records_are_caught, out, 27_000_006, doctored_steps.DOCTORS)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
         tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
         tests += [testbeds.submit(resizing.judge, out, it) for it in PARTITIONS]
@@ -164,7 +173,9 @@ def main():
             tests += [testbeds.submit(scenes_keep_their_promises, out, seed) for seed in SCENES]
         else:
             print("chaos: scenes ... skipped: they need /dev/fuse")
-        for passed, text in (result for test in tests for result in test.result()):
+        pooled = (result for test in tests for result in test.result())
+        alone = (result for seed in FULL_TRAFFIC for result in scenes_keep_their_promises(out, seed))
+        for passed, text in itertools.chain(pooled, alone):
             print(text, flush=True)
             results.append((passed, text))
     failures = [text for passed, text in results if not passed]

@@ -77,6 +77,10 @@ def buffers_stay_within_the_budget(history):
     for process in history.processes:
         for usage in process.events["usage"]:
             history.counts.update(["calls with several sweeps"] * (usage["sweeps"] > 1))
+            if links := usage.get("links"):
+                history.counts[f"calls on {links} links"] += 1
+                history.counts.update([f"calls that waited for room on {links} links"] * (usage["stalls"] > 0))
+                history.counts.update([f"calls of several passes on {links} links"] * (usage["passes"] > 1))
             if usage["buffers"] > process.settings["budget"]:
                 yield 15, f"{process} reported {usage}, with the budget {process.settings['budget']}"
 

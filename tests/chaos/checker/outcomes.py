@@ -24,10 +24,10 @@ BAD_INPUTS = {
 }
 # For each field that a *mismatch* may name: the mistakes that change it.
 MISMATCHES = {
-    "Call": {"call"},
+    "Call": {"call", "tag in a step", "calls in a step"},
     "Operation": {"op", "bitwise", "unpaired"},
     "Layout": {"order"},
-    "Tag": {"tag"},
+    "Tag": {"tag", "tag in a step"},
     "Fill": {"fill"},
 }
 

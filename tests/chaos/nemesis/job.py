@@ -74,6 +74,7 @@ class Process(Follower):
         options |= {"forks": "true"} if topology.forks else {}
         options |= {"checkpoints": "true"} if topology.checkpoints else {}
         options |= {"more-calls": "true"} if topology.more_calls else {}
+        options |= {"in-steps": "true"} if topology.in_steps else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def is_frozen(self):
@@ -120,6 +121,8 @@ class Job:
             "TIMEOUT": f"{round(topology.timeout * 1000)}ms",
             **{name.upper(): getattr(topology, name) for name in ("keep", "durability", "policy", "budget")},
         }
+        if topology.links:
+            self.settings["LINKS"] = topology.links
         if topology.deadline:
             self.settings["DEADLINE"] = f"{round(topology.deadline * 1000)}ms"
         self.limit = recovery_limit(topology.timeout) + 5

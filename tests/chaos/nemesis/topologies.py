@@ -21,6 +21,8 @@ class Topology:
     spread: bool = False  # most steps have no hot range, and memory is weighed
     checkpoints: bool = False  # some steps begin with one, and a thread keeps restoring
     more_calls: bool = False  # halos, shared nodes, allreduce and accumulations
+    in_steps: bool = False  # such calls within `World::step`
+    links: str = None  # "slow" or "fast", in place of the library's probe
     absorb: bool = False  # the hosts' launchers stand in for spares
     forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
@@ -254,6 +256,42 @@ RETURNS = [
     Topology("6x2-returns", (2,) * 6, **BUSY, **RETURNING),
     Topology("6x1-returns", (1,) * 6, **LIGHT, **RETURNING, keep=2),
 ]
+# Over 16 hosts, with far more for each other than their credit. On slow links receivers then admit long messages.
+FIRST_ROTATION_SEED = 25_000_000
+TIGHT = {"budget": "9MiB", "keep": 2, "timeout": 4}
+FULL = TIGHT | EVEN
+ROTATIONS = [
+    Topology("17x1-slow", (1,) * 17, 40, 30_000, 60_000, links="slow", **FULL),
+    Topology("17x1-fast", (1,) * 17, 200, 30_000, 60_000, links="fast", **FULL),
+    Topology("18x2-probed", (2,) * 18, 100, 40_000, 80_000, **FULL),
+    Topology("uneven-slow", (3, 1, 1, 2) * 5, 60, 20_000, 50_000, links="slow", more_calls=True, **FULL),
+    Topology("18x2-fast", (2,) * 18, 400, 40_000, 80_000, links="fast", **FULL),
+    Topology("4x3-fast", (3,) * 4, 1000, 200_000, 400_000, links="fast", **FULL),
+    Topology("20x1-bare-slow", (1,) * 20, 100, 200_000, 250_000, durability="bare", links="slow", **FULL),
+    Topology("18x1-hot-slow", (1,) * 18, 60, 30_000, 60_000, links="slow", **TIGHT),
+    Topology("9x2-hot-fast", (2,) * 9, 400, 100_000, 150_000, links="fast", more_calls=True, **TIGHT),
+    # Messages of over 300 kB leave in fragments with TCP's receipts.
+    Topology("3x1-receipts", (1,) * 3, 300, 400_000, 500_000, keep=2, timeout=4, links="slow", **EVEN),
+    Topology("17x1-receipts", (1,) * 17, 300, 200_000, 600_000, keep=2, timeout=4, links="slow", **EVEN),
+    Topology("17x1-probed-at-the-crossing", (1,) * 17, 3000, 100_000, 150_000, **FULL),
+]
+# With 48 peers and inputs beyond the pool, each pass serves a window of hosts.
+FIRST_WINDOW_SEED = 26_000_000
+WINDOWS = [
+    Topology("48x1-windows", (1,) * 48, 100, 20_000, 200_000, links="slow", **FULL),
+    Topology("50x1-hot-probed-windows", (1,) * 50, 100, 100_000, 200_000, **TIGHT),
+]
+# The usual faults, while most of the time goes into calls within `World::step`.
+FIRST_STEP_SEED = 27_000_000
+STEPPING = {"in_steps": True, "kinds": (*SPREAD_FAULTS[:-1], "replace", "slow_caller", "full_disk", "failing_disk")}
+STEPS = [
+    Topology("4x2-steps", (2,) * 4, writes=2000, **STEPPING),
+    Topology("3x1-steps-tight", (1,) * 3, 80, 150_000, 10_000, budget="9MiB", **STEPPING),
+    Topology("uneven-steps-bare", (3, 1, 2), writes=2000, durability="bare", **STEPPING),
+    Topology("one-host-steps", (6,), writes=2000, more_calls=True, checkpoints=True, in_steps=True),
+    Topology("10x2-steps", (2,) * 10, 40, 8000, 1000, budget="9MiB", more_calls=True, **STEPPING),
+    Topology("3x4-steps-fast", (4,) * 3, 2000, 40_000, 2000, links="fast", **STEPPING),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -281,6 +319,9 @@ RANGES = {
     FIRST_CALLS_SEED: CALLS,
     FIRST_DRAIN_SEED: DRAINS,
     FIRST_RETURN_SEED: RETURNS,
+    FIRST_ROTATION_SEED: ROTATIONS,
+    FIRST_WINDOW_SEED: WINDOWS,
+    FIRST_STEP_SEED: STEPS,
 }
 
 

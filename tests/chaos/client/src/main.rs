@@ -3,6 +3,7 @@
 mod callback;
 mod checkpoints;
 mod children;
+mod in_step;
 mod mistakes;
 mod patterns;
 mod reader;
@@ -19,6 +20,7 @@ use coscatter::{Config, World};
 use record::{CLOCK_AHEAD, Record, describe, now};
 use serde_json::json;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -65,6 +67,9 @@ struct Args {
     /// Begin some steps with a call of a halo or an allreduce, and accumulate some scatters; the same on all ranks
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     more_calls: bool,
+    /// Begin most steps with many such calls within one `World::step`; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    in_steps: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,
@@ -86,7 +91,12 @@ struct Client {
     bytes_before: u64,
 }
 
-fn main() -> Result<()> {
+fn main() -> ExitCode {
+    // Returning the error would print a backtrace, whose symbols would be weighed as the library's memory.
+    serve().inspect_err(|error| eprintln!("{error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn serve() -> Result<()> {
     let (args, mut config) = (Args::parse(), Config::from_env()?);
     let Args { seed, cells, writes, spread, .. } = args;
     let job = Job { seed, ranks: config.size as u64, cells, writes, spread };

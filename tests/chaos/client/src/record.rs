@@ -53,7 +53,9 @@ pub fn both(mut first: Value, second: Value) -> Value {
 
 pub fn describe(error: &Error) -> Value {
     let fields = match error {
-        Error::Failed { round, fault, .. } => both(json!({"round": round.0}), describe_fault(fault)),
+        Error::Failed { round, fault, .. } | Error::StepFailed { round, fault, .. } => {
+            both(json!({"round": round.0}), describe_fault(fault))
+        }
         Error::Cancelled { behind, fault } => both(json!({"behind": behind.0}), describe_fault(fault)),
         Error::InDoubt { round, waiting_for } => json!({"round": round.0, "ranks": numbers(waiting_for)}),
         Error::Expired { round } => json!({"round": round.0}),

@@ -4,6 +4,7 @@
 //! any failure all ranks begin their step again.
 
 use crate::callback::{self, Callback, OnPurpose};
+use crate::in_step::InStep;
 use crate::mistakes::{self, Kind};
 use crate::patterns::Patterns;
 use crate::record::{both, describe, now};
@@ -11,7 +12,7 @@ use crate::typed::{self, Call, Outcome, Waiter};
 use crate::unstored::{Attempt, GridHalo};
 use crate::{Client, checkpoints, reader, watch};
 use chaos_workload::{Dice, Grid, Step, Unstored, Update};
-use coscatter::{Error, Fault, Field, Result, Round};
+use coscatter::{Error, Fault, Field, Halo, Result, Round};
 use serde_json::{Value, json};
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -33,6 +34,8 @@ struct Rounds<'a> {
     saved_step: u64,
     /// The same for a step's unstored call.
     updated_step: u64,
+    /// The same for its calls within a `World::step`.
+    stepped_step: u64,
     halo: GridHalo,
     /// A round up to this one has lost a block, so no checkpoint can name it.
     lost_until: u64,
@@ -52,6 +55,7 @@ pub fn run(client: &Client) -> Result<()> {
         gathers: 0,
         saved_step: 0,
         updated_step: 0,
+        stepped_step: 0,
         halo: GridHalo::default(),
         lost_until: 0,
         retrying: false,
@@ -85,6 +89,15 @@ pub fn run(client: &Client) -> Result<()> {
             }
             continue;
         }
+        if let Some(calls) = rounds.calls_in_step() {
+            let shares = calls.iter().any(|it| it.update == Update::Shared);
+            if rounds.open.is_empty() || !over && !shares && rounds.may_gather_behind() {
+                rounds.step(&calls)?
+            } else {
+                rounds.wait_for_oldest()?
+            }
+            continue;
+        }
         let (due, ordered) = (rounds.due(), callback::order(client).exists());
         let behind = due == Some(Kind::Gather) && !over && rounds.may_gather_behind();
         if let Some(kind) = due.filter(|_| rounds.open.is_empty() || behind) {
@@ -104,10 +117,13 @@ pub fn run(client: &Client) -> Result<()> {
             && rounds.due().is_none()
             && !rounds.must_checkpoint()
             && rounds.unstored_call().is_none()
+            && rounds.calls_in_step().is_none()
         {
             rounds.call(Kind::Begin)?;
         }
-        rounds.wait_for_oldest()?;
+        if rounds.calls_in_step().is_none() {
+            rounds.wait_for_oldest()?;
+        }
     }
     rounds.close()
 }
@@ -278,22 +294,60 @@ impl Rounds<'_> {
         let halo = match call.update {
             Update::HaloCombine | Update::HaloFill => Some(self.halo.get(client, call)?),
             Update::ShortAllreduce | Update::LongAllreduce => None,
-            Update::Shared => {
-                let ids =
-                    Vec::from_iter(call.places(client.world.rank() as u64).iter().filter_map(|it| it.node));
-                self.announce(3, json!({}));
-                self.note_wait(self.calls + 1, None);
-                match client.world.shared(&ids) {
-                    Ok(halo) => self.hear_rounds(3, Ok(json!({}))).map(|()| Some(halo))?,
-                    Err(error) => return self.hear_rounds(3, Err(error)),
-                }
-            }
+            Update::Shared => match self.share_nodes(call)? {
+                None => return Ok(()),
+                halo => halo,
+            },
         };
         let (rounds, id) = (1 + u64::from(call.update == Update::LongAllreduce), self.calls + 1);
         self.announce(rounds, json!({"update": call.update, "array": salt}));
         let deadline = self.start_waiting(id, halo.is_some());
         let updated = Attempt { client, call, id, step, salt, deadline }.make(halo.as_ref());
         self.hear_rounds(rounds, updated.map(|digest| json!({"array": digest})))
+    }
+
+    /// None if one of its rounds has failed.
+    fn share_nodes(&mut self, call: &Unstored) -> Result<Option<Halo>> {
+        let world = &self.client.world;
+        let ids = Vec::from_iter(call.places(world.rank() as u64).iter().filter_map(|it| it.node));
+        self.announce(3, json!({}));
+        self.note_wait(self.calls + 1, None);
+        match world.shared(&ids) {
+            Ok(halo) => self.hear_rounds(3, Ok(json!({}))).map(|()| Some(halo)),
+            Err(error) => self.hear_rounds(3, Err(error)).map(|()| None),
+        }
+    }
+
+    fn calls_in_step(&self) -> Option<Vec<Unstored>> {
+        let is_due = self.client.args.in_steps && self.stepped_step != self.next_step();
+        is_due.then(|| Unstored::within(self.client.job, self.next_step())).filter(|it| !it.is_empty())
+    }
+
+    /// Makes the `calls` within one `World::step`, which is recorded as a gather is. It may be behind open rounds.
+    fn step(&mut self, calls: &[Unstored]) -> Result<()> {
+        let (client, step) = (self.client, self.next_step());
+        self.stepped_step = step;
+        let nodes = match calls.iter().find(|it| it.update == Update::Shared) {
+            Some(call) => match self.share_nodes(call)? {
+                None => return Ok(()),
+                halo => halo,
+            },
+            None => None,
+        };
+        let (grid, dice) = (self.halo.get(client, &calls[0])?, Dice::new(&[self.dice.bits()]));
+        self.announce(1, json!({"calls in step": calls.len()}));
+        (self.calls, self.round) = (self.calls + 1, self.round + 1);
+        let is_behind = !self.open.is_empty();
+        let ended = InStep { client, id: self.calls, step, grid, nodes, is_behind, dice }.make(calls);
+        let ended = ended.map_err(|error| match error {
+            Error::StepFailed { round, fault, .. } if is_behind && round.0 < self.round => {
+                Error::Cancelled { behind: round, fault }
+            }
+            Error::StepFailed { round, fault, host } => Error::Failed { round, fault, host },
+            other => other,
+        });
+        self.wait_for_all()?;
+        self.hear_gather(ended, json!({}))
     }
 
     /// Records a call for each of the next `rounds`, which the library makes in one. The last has these `fields`.
@@ -511,7 +565,7 @@ impl Rounds<'_> {
         let Error::Failed { round, fault, .. } = error else { return Ok(()) };
         self.wait_for_all()?;
         (self.round, self.gathers, self.saved_step, self.retrying) = (round.0, 0, 0, true);
-        self.updated_step = 0;
+        (self.updated_step, self.stepped_step) = (0, 0);
         match fault {
             // Some rank's time is up. Following it spares the ranks a common clock.
             Fault::Mismatch { field: Field::Call, its, others, .. }

@@ -69,6 +69,8 @@ pub fn usage(round: u64, stats: &Stats) -> Value {
         "passes": stats.passes,
         "sent": stats.bytes_sent,
         "shared": stats.bytes_shared,
+        "links": stats.link_speed.map(|it| format!("{it:?}").to_lowercase()),
+        "stalls": stats.credit_stalls,
     })
 }
 

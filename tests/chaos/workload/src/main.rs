@@ -20,6 +20,8 @@ struct Question {
     salts: Option<Vec<u64>>,
     /// For the step's unstored call: which array each rank gave.
     arrays: Option<Vec<u64>>,
+    /// Which of its calls within a `World::step` that is, if it is one.
+    nth: Option<usize>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -33,10 +35,11 @@ fn main() -> anyhow::Result<()> {
             continue;
         }
         if let Some(salts) = &question.arrays {
-            println!(
-                "{}",
-                json!(Unstored::new(question.job, question.step).map(|call| update(&call, salts)))
-            );
+            let call = match question.nth {
+                Some(nth) => Unstored::within(question.job, question.step).into_iter().nth(nth),
+                None => Unstored::new(question.job, question.step),
+            };
+            println!("{}", json!(call.map(|call| update(&call, salts))));
             continue;
         }
         let array = combine(&step, &question.variants);

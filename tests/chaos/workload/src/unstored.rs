@@ -27,7 +27,7 @@ pub struct Place {
     pub is_ghost: bool,
 }
 
-/// The unstored call with which a step begins.
+/// An unstored call with which a step begins.
 pub struct Unstored {
     /// Its type and operation are the call's.
     pub step: Step,
@@ -39,6 +39,8 @@ pub struct Unstored {
     pub grid_key: u64,
     /// Its layers of ghosts along each axis.
     pub ghosts: Vec<u64>,
+    /// Calls that agree in this have the same shared nodes.
+    nodes_key: u64,
 }
 
 impl Unstored {
@@ -46,25 +48,39 @@ impl Unstored {
     pub fn new(job: Job, number: u64) -> Option<Unstored> {
         use Update::{HaloCombine, HaloFill, LongAllreduce, Shared, ShortAllreduce};
         let update = [HaloCombine, Shared, ShortAllreduce, HaloFill, LongAllreduce][number as usize / 2 % 5];
-        (number % 2 == 1).then(|| {
-            let grid_key = number / 32;
-            let (mut step, mut dice) = (Step::new(job, number), Dice::new(&[job.seed, grid_key, 4]));
-            step.op = if step.op.takes_pairs() { Op::Sum } else { step.op };
-            let grid = Grid::new(&mut dice, job.ranks as usize, job.cells / 4, 0);
-            let ghosts = grid.shape.iter().map(|_| dice.pick(&[0, 1, 1, 2, 2])).collect();
-            Unstored { step, update, grid, grid_key, ghosts }
-        })
+        (number % 2 == 1).then(|| Unstored::like(Step::new(job, number), update, number / 32, number))
+    }
+
+    /// The calls that the step of this number makes within one `World::step`. Three steps in four have some.
+    pub fn within(job: Job, number: u64) -> Vec<Unstored> {
+        use Update::{HaloCombine, HaloFill, LongAllreduce, Shared, ShortAllreduce};
+        let mut dice = Dice::new(&[job.seed, number, 6]);
+        let last = if dice.one_in(6) { Shared } else { HaloCombine };
+        let updates = [HaloCombine, HaloFill, HaloFill, ShortAllreduce, LongAllreduce, last, last];
+        // Without an allreduce, ranks can run many calls apart.
+        let updates = if dice.one_in(3) { &updates[..3] } else { &updates[..] };
+        let count = if number.is_multiple_of(4) { 0 } else { dice.pick(&[1, 4, 12, 12, 30]) };
+        let call =
+            |_| Unstored::like(Step::new(job, dice.below(1 << 30)), dice.pick(updates), number / 8, number);
+        (0..count).map(call).collect()
+    }
+
+    fn like(mut step: Step, update: Update, grid_key: u64, nodes_key: u64) -> Unstored {
+        let (job, mut dice) = (step.job, Dice::new(&[step.job.seed, grid_key, 4]));
+        step.op = if step.op.takes_pairs() { Op::Sum } else { step.op };
+        let grid = Grid::new(&mut dice, job.ranks as usize, job.cells / 4, 0);
+        let ghosts = grid.shape.iter().map(|_| dice.pick(&[0, 1, 1, 2, 2])).collect();
+        Unstored { step, update, grid, grid_key, ghosts, nodes_key }
     }
 
     /// A rank's array, in its order.
     pub fn places(&self, rank: u64) -> Vec<Place> {
-        let (Step { job, number, .. }, own) =
-            (&self.step, |node| Place { node: Some(node), is_ghost: false });
+        let (job, own) = (self.step.job, |node| Place { node: Some(node), is_ghost: false });
         match self.update {
             Update::ShortAllreduce => (0..3).map(own).collect(),
             Update::LongAllreduce => (0..2000).map(own).collect(),
             Update::Shared => {
-                let mut dice = Dice::new(&[job.seed, *number, rank, 5]);
+                let mut dice = Dice::new(&[job.seed, self.nodes_key, rank, 5]);
                 let count = if dice.one_in(8) { 0 } else { dice.below(job.writes / 4) };
                 let id = |_| Dice::new(&[dice.below(job.ranks * job.writes / 16)]).bits();
                 (0..count).map(id).map(own).collect()
