@@ -30,7 +30,11 @@ impl<'py> Array<'py> {
         let array = require(&unmasked(given, name)?)?;
         let Some(item) = item_of(&array.dtype()) else {
             let found = shown(&array.dtype())?;
-            let remedy = if array.dtype().has_fields() { "coscatter.located" } else { "astype" };
+            let remedy = if array.dtype().has_fields() {
+                "coscatter.located for minloc and maxloc, and otherwise one plain array for each field"
+            } else {
+                "astype"
+            };
             return Err(usage(format!(
                 "{name} has dtype {found}, not a native one of 32 or 64 bits; use {remedy}"
             )));

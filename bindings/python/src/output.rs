@@ -21,9 +21,11 @@ pub(crate) fn numbers<'py, T: numpy::Element>(
     let width = item.components(flat.components()) as usize;
     let unfit = || {
         let order = flat.order();
+        let hint =
+            if block.is_instance_of::<PyUntypedArray>() { "" } else { "; for a tensor, pass its .numpy()" };
         match shown(&dtype_of(block.py(), item)) {
             Ok(dtype) => usage(format!(
-                "{name} must be a writeable, aligned, unmasked array of {dtype} in {order:?} order"
+                "{name} must be a writeable, aligned, unmasked array of {dtype} in {order:?} order{hint}"
             )),
             Err(raised) => raised,
         }

@@ -42,7 +42,7 @@ impl Other {
             Other::Launch => "the ranks that it has met are of another launch of its job. End that one first",
             Other::Name => {
                 "the ranks that it has met are in another world of its job: theirs has another name. If they belong with \
-                 this rank, give all the same COSCATTER_WORLD"
+                 this rank, give all the same COSCATTER_WORLD. Worlds that are open at once need seeds of their own"
             }
         }
     }

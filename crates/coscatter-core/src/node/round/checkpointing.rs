@@ -78,7 +78,8 @@ impl Current {
             Some(record) if is_stored(record) => Ok(*record),
             Some(_) => Err(format!("the checkpoint names round {round}, of which this rank's block is lost")),
             None => Err(format!(
-                "the checkpoint names round {round}, which is no stored scatter that is kept or in the last checkpoint"
+                "the checkpoint names round {round}, which is no stored scatter that is kept or in the last checkpoint; \
+                 COSCATTER_KEEP says how many are kept"
             )),
         };
         call.rounds.iter().map(find).collect()
