@@ -192,6 +192,22 @@ def test_the_program_that_resumes_stays_in_step_when_one_ranks_read_is_unavailab
     shell(new + 2 * command)
 
 
+def test_the_c_program_that_resumes_ends_with_the_same_bits_after_a_kill(shell, tmp_path):
+    program, step = example("docs/porting.md", "// tide.c"), "        coscatter_result *mass;\n"
+    kill = 'if (step == 25 && rank == 1 && !mkdir("killed", 0700)) raise(SIGKILL);\n'
+    assert step in program
+    (tmp_path / "tide.c").write_text(
+        "#include <signal.h>\n#include <sys/stat.h>\n" + program.replace(step, step + kill)
+    )
+    commands = example("docs/porting.md", "cc tide.c")
+    assert "SIGKILL" in shell(commands + "coscatter export --store tide-results --tag 40 mass.npy")
+
+    cells = np.array([[rank, 17] for rank in range(4)]).ravel()
+    for number in range(1, 41):
+        cells = (cells * cells + number) % 1000
+    assert np.array_equal(np.load(tmp_path / "mass.npy"), np.bincount(cells, [0.5, 0.25] * 4, 1000))
+
+
 @pytest.mark.parametrize("resizes", [False, True])
 def test_the_program_that_resumes_ends_with_the_same_bits_after_a_kill(resizes, shell, tmp_path):
     program, step = example("docs/recovery.md", "# tide.py"), "        step += 1\n"
