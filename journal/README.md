@@ -150,6 +150,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [crates-and-names](crates-and-names.md) | How is the code divided, and what are its parts called? Older pages use the names that it lists as old. |
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
 | [job-id](job-id.md) | Which job does a process belong to, and who may begin one? |
+| [permit-reserved](permit-reserved.md) | How does a job begin only once when two starts race, or its launcher outlives its store? |
 | [world-id](world-id.md) | How do the cases of a script stay apart when a rank fails? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |

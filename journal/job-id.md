@@ -60,7 +60,7 @@ All four scripts now end with the right sum or a refusal. Outside the tests and 
 A refusal passes most such tests, so `STORIES=30 cargo xtask bindings -k story` shows that jobs still resume. In each story, four or five launchers go through eight kills, reboots,
 new disks, takeovers, power cuts and resizes. All 30 went on after every turn, and no step committed twice.
 
-**Not mended:** a rank that is refused its own store stops alone, so launchers on other machines wait out the join's timeout.
+[A later page](permit-reserved.md) adds a reservation to the permit, and replaces its renewal.
 
 ## The price
 

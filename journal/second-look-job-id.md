@@ -1,7 +1,7 @@
 # A second look at the job's id
 
 **Decision.** [One id for each job](job-id.md) was tried by a reviewer who had not written it. Three kinds of wrong answer now end in a refusal.
-Two rarer faults are known issues, and two limits are stated more fully. No two jobs were summed, and no rank summed alone.
+Two rarer faults were [mended later](permit-reserved.md), and two limits are stated more fully. No two jobs were summed, and no rank summed alone.
 
 | what went wrong | it gave | options | chosen |
 |---|---|---|---|

@@ -415,9 +415,9 @@ fn custody() -> Vec<Case> {
     [case(Size::Small, 2, None, sound), case(Size::Large, 3, None, sound)].into_iter().chain(flawed).collect()
 }
 
-/// No number of later starts costs a running job its quorum or a block, and each gets its seat in the end.
+/// No number of later starts costs a running job its quorum, a block or its history, and each gets its seat in the end.
 fn seats() -> Vec<Case> {
-    use seats::Flaw::{ByAge, NoBond, NoCatchingUp, NoRollCall};
+    use seats::Flaw::{ByAge, NoBond, NoCatchingUp, NoRollCall, YoungerHistory};
     let case = |hosts, flaw, expect| Case {
         claim: "seats",
         size: Size::Small,
@@ -426,30 +426,41 @@ fn seats() -> Vec<Case> {
     };
     let shapes: [&[u8]; 6] =
         [&[0, 0, 0], &[0, 1, 2], &[0, 0, 1, 1], &[0, 0, 1, 2], &[0, 0, 0, 0, 1], &[0, 0, 1, 1, 2, 2]];
-    let sound = shapes.map(|hosts| case(hosts, None, Expect::Exactly(&[], &[Path::Moved])));
-    let flaws = [(ByAge, Stop), (NoRollCall, Stop), (NoCatchingUp, Stop), (NoBond, Stop)];
+    let sound = shapes.map(|hosts| case(hosts, None, Expect::Exactly(&[], &[Path::Moved, Path::Outlasted])));
+    let flaws = [
+        (ByAge, Stop),
+        (NoRollCall, Stop),
+        (NoCatchingUp, Stop),
+        (NoBond, LostCommit),
+        (YoungerHistory, LostCommit),
+    ];
     let flawed = flaws.map(|(flaw, finding)| case(shapes[1], Some(flaw), Expect::Counterexample(finding)));
     sound.into_iter().chain(flawed).collect()
 }
 
 /// A job begins once, and a crash as it begins does not keep it from beginning.
 fn permit() -> Vec<Case> {
-    use permit::Flaw::{NeverSpent, NoPermit, SpentFirst, SpentLast, SpentOnlyAtBeginning};
-    let case = |ranks, flaw, expect| Case {
+    use permit::Flaw::{
+        NeverSpent, NoPermit, NoReservation, OnlyLocked, SpentFirst, SpentLast, SpentOnlyAtBeginning,
+    };
+    let case = |(ranks, starts), flaw, expect| Case {
         claim: "permit",
         size: Size::Small,
-        model: Model::Permit(permit::Bounds { ranks, flaw }),
+        model: Model::Permit(permit::Bounds { ranks, starts, flaw }),
         expect,
     };
-    let sound = [1, 2, 3].map(|ranks| case(ranks, None, Expect::Exactly(&[], &[Path::HalfSaved])));
+    let sound =
+        [(1, 2), (2, 2), (3, 1)].map(|size| case(size, None, Expect::Exactly(&[], &[Path::HalfSaved])));
     let flaws = [
         (NoPermit, LostCommit),
         (NeverSpent, LostCommit),
         (SpentFirst, Finding::NeedlessStop),
         (SpentLast, LostCommit),
         (SpentOnlyAtBeginning, LostCommit),
+        (NoReservation, LostCommit),
+        (OnlyLocked, LostCommit),
     ];
-    let flawed = flaws.map(|(flaw, finding)| case(2, Some(flaw), Expect::Counterexample(finding)));
+    let flawed = flaws.map(|(flaw, finding)| case((2, 2), Some(flaw), Expect::Counterexample(finding)));
     sound.into_iter().chain(flawed).collect()
 }
 

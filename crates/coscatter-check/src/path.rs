@@ -38,6 +38,8 @@ pub enum Path {
     GivenUp,
     /// They do so with a block on neither of its first two stores.
     Moved,
+    /// A job keeps its seats against a younger history.
+    Outlasted,
     /// A rank takes back its yes for a step.
     Retracted,
     /// A step of the most calls commits.

@@ -1,7 +1,7 @@
 //! A model of a running job beside which any ranks are started again on empty stores. The rule of release is the library's own.
 //!
-//! No member fails. A newcomer may hear of its member at any time, or never. All that have not may meet, and stop for want of a permit.
-//! The job must keep a quorum and every block.
+//! No member fails. A newcomer may hear of its member at any time, or never. All that have not may begin a history of
+//! their own, by a copied permit. The job must keep a quorum and every block, and none of its members may stop for another history.
 
 use crate::finding::Finding;
 use crate::path::Path;
@@ -19,8 +19,10 @@ pub(crate) enum Flaw {
     NoRollCall,
     /// A new store counts as a holder before it has caught up.
     NoCatchingUp,
-    /// A newcomer for which a member was released may still answer a roll call of newcomers alone, and stop with them.
+    /// A newcomer for which a member was released may still begin another history.
     NoBond,
+    /// Of two histories the younger gets the seats.
+    YoungerHistory,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +44,7 @@ impl fmt::Display for Bounds {
 enum Seat {
     Unstarted,
     Unaware,
+    Stranger,
     Asking,
     Released,
     Fetching,
@@ -55,12 +58,13 @@ enum Step {
     Fetch(Rank),
     CallRoll,
     BeginEpoch,
-    FindNoHistory,
+    BeginHistory,
 }
 
 #[derive(Clone, Hash)]
 struct Job {
     seats: Vec<Seat>,
+    has_outlasted: bool,
     finding: Option<Finding>,
 }
 
@@ -84,6 +88,11 @@ impl Job {
                 self.set([rank], if flaw == Some(Flaw::ByAge) { Seat::Released } else { Seat::Asking })
             }
             Step::Fetch(rank) if fetching.contains(&rank) => self.set([rank], Seat::CaughtUp),
+            Step::CallRoll if self.seats.contains(&Seat::Stranger) => {
+                self.finding = (flaw == Some(Flaw::YoungerHistory)).then_some(Finding::LostCommit);
+                self.has_outlasted = true;
+                self.set(topology.ranks(), Seat::Unstarted);
+            }
             Step::CallRoll if gone.is_empty() || flaw == Some(Flaw::NoRollCall) => {
                 let unsound = if flaw == Some(Flaw::NoCatchingUp) { &BTreeSet::new() } else { &fetching };
                 let released = epoch(topology).releasable(topology, self.ranks(Seat::Asking), unsound);
@@ -101,12 +110,12 @@ impl Job {
                 self.finding = (lacks_quorum || topology.ranks().any(is_lost)).then_some(Finding::Stop);
                 self.set(gone, Seat::Fetching);
             }
-            Step::FindNoHistory => {
+            Step::BeginHistory => {
                 let is_free =
                     |it: &Seat| *it == Seat::Unaware || (*it == Seat::Released && flaw == Some(Flaw::NoBond));
                 self.seats.iter().all(is_free).then_some(())?;
-                self.finding = (!gone.is_empty()).then_some(Finding::Stop);
-                self.set(topology.ranks(), Seat::Unstarted);
+                self.finding = (!gone.is_empty()).then_some(Finding::LostCommit);
+                self.set(topology.ranks(), Seat::Stranger);
             }
             Step::Start(_) | Step::HearOfMember(_) | Step::Fetch(_) | Step::CallRoll | Step::BeginEpoch => {
                 return None;
@@ -116,7 +125,11 @@ impl Job {
     }
 
     fn paths(&self) -> Vec<Path> {
-        Vec::from_iter(self.seats.iter().all(|&it| it == Seat::CaughtUp).then_some(Path::Moved))
+        let all = [
+            (Path::Moved, self.seats.iter().all(|&it| it == Seat::CaughtUp)),
+            (Path::Outlasted, self.has_outlasted),
+        ];
+        all.into_iter().filter(|(_, is_taken)| *is_taken).map(|(path, _)| path).collect()
     }
 }
 
@@ -132,10 +145,10 @@ pub(crate) fn explore(bounds: &Bounds, goal: Option<Finding>) -> Report {
     let next = |job: &Job| {
         let own = topology.ranks().flat_map(|it| [Step::Start(it), Step::HearOfMember(it), Step::Fetch(it)]);
         let steps = own
-            .chain([Step::CallRoll, Step::BeginEpoch, Step::FindNoHistory])
+            .chain([Step::CallRoll, Step::BeginEpoch, Step::BeginHistory])
             .filter(|_| job.finding.is_none());
         steps.filter_map(|step| Some((step, job.clone().after(&topology, bounds.flaw, step)?))).collect()
     };
-    let first = Job { seats: vec![Seat::Unstarted; topology.size()], finding: None };
+    let first = Job { seats: vec![Seat::Unstarted; topology.size()], has_outlasted: false, finding: None };
     breadth_first(first, goal, |job| (job.finding, job.paths()), next)
 }

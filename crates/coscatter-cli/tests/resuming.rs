@@ -221,7 +221,21 @@ fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its
         let temporary = tempdir().unwrap();
         let ended = start_script("", temporary.path(), script).wait();
         assert_eq!((ended.code, counts(&ended.stdout)), (Some(0), vec!["1", "1"]), "{ended:?}");
-        assert_eq!(is_empty(temporary.path()), script != leaves_a_store, "{ended:?}");
+        assert!(is_empty(temporary.path()), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_resumed_script_repeats_its_closed_world_from_nothing_whichever_rank_left_its_store() {
+    for rank in 0..3 {
+        let temporary = tempdir().unwrap();
+        let leaves =
+            format!("END=copy-and-close rank; [ $COSCATTER_RANK != {rank} ] || mv $HOME/rank-{rank} .");
+        let script = format!(
+            "cd $COSCATTER_STORE; if [ $END ]; then rank; else {leaves}; fi; END=${{END:-crash}} next"
+        );
+        let crashed = start_script("", temporary.path(), &script).wait();
+        assert_eq!(counts(&resume(&crashed.stderr).stdout), ["1", "2"]);
     }
 }
 
@@ -393,10 +407,13 @@ fn the_launchers_folder_and_its_permit_do_not_look_old() {
     let mut job = start_script("", temporary.path(), "END=close rank; END=hang next");
     (0..2).for_each(|_| while !job.line().starts_with("count 1") {});
     let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
-    let inside = folder.read_dir().unwrap().flatten().map(|it| it.path());
-    let paths =
-        Vec::from_iter(inside.filter(|it| it.is_file() || it.join("rank-0").exists()).chain([folder]));
-    assert!(paths.len() >= 4, "{paths:?}");
+    let inside = Vec::from_iter(folder.read_dir().unwrap().flatten().map(|it| it.path()));
+    // The later mark is the open world's.
+    let marks = inside.iter().filter(|it| it.join("spent").exists());
+    let mark = marks.max_by_key(|it| it.metadata().unwrap().modified().unwrap()).unwrap().clone();
+    let in_use = inside.into_iter().filter(|it| it.is_file() || it.join("rank-0").exists());
+    let paths = Vec::from_iter(in_use.chain([mark.join("spent"), mark, folder]));
+    assert!(paths.len() >= 5, "{paths:?}");
     for path in paths.iter().filter_map(|it| std::fs::File::open(it).ok()) {
         path.set_modified(std::time::UNIX_EPOCH).unwrap();
         let is_renewed = |it: std::fs::Metadata| it.modified().unwrap() > std::time::UNIX_EPOCH;

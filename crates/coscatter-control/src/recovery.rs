@@ -73,6 +73,8 @@ pub(crate) enum Order {
 pub(crate) struct Ruling {
     /// These members give way.
     pub released: BTreeSet<Rank>,
+    /// The processes of this younger history get no seat.
+    pub outlasted: Option<EpochId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

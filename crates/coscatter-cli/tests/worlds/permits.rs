@@ -81,6 +81,57 @@ fn ranks_that_their_launcher_restarts_on_emptied_stores_do_not_begin_again() {
 }
 
 #[test]
+fn a_launcher_that_has_drawn_the_id_does_not_begin_again_once_the_whole_store_is_deleted() {
+    for hides in ["", "unset LEDGER_OF_COSCATTER_LAUNCHER;"] {
+        let home = tempdir().unwrap();
+        let text = format!("{hides} [ $COSCATTER_RESTARTS = 0 ] || rm -r $COSCATTER_STORE; only 1");
+        let ended =
+            Job::start(&mut script("-n 1 --max-restarts 1", home.path(), "1:0:step:die", &text)).wait();
+        assert_refused(results(&ended).concat(), 1, NOT_BEGUN);
+    }
+}
+
+#[test]
+fn a_rank_0_that_is_restarted_before_its_job_has_begun_still_begins_it() {
+    let (home, text) = (tempdir().unwrap(), "[ $COSCATTER_RESTARTS = 1 ] || kill -9 $$; only 1");
+    assert_eq!(
+        results(&Job::start(&mut script("-n 2 --max-restarts 1", home.path(), "", text)).wait()),
+        ["1 right"]
+    );
+}
+
+#[test]
+fn of_two_starts_of_one_id_that_have_both_opened_their_subfolders_one_begins() {
+    let home = tempdir().unwrap();
+    let job = common::job_in(&home.path().join("results"));
+    // Neither can begin until both ranks 0 have read the permit.
+    let waits = "until [ -e ~/results/1/rank-0/job ] && [ -e ~/results/10/rank-0/job ]; do sleep 0.01; done; sleep 0.5";
+    let jobs = [1, 10].map(|input| {
+        let options = format!("-n 2 --job {job} --store {}/results/{input}", home.path().display());
+        Job::start(&mut script(
+            &options,
+            home.path(),
+            "",
+            &format!("[ $RANK = 0 ] || {{ {waits}; }}; only {input}"),
+        ))
+    });
+    let ended = jobs.map(Job::wait);
+    let said = ended.each_ref().map(|it| results(it).concat());
+    assert_eq!(said.iter().filter(|it| it.ends_with(" right")).count(), 1, "{ended:?}");
+    assert_eq!(said.iter().filter(|it| it.contains(NOT_BEGUN)).count(), 1, "{ended:?}");
+}
+
+#[test]
+fn a_rank_that_is_refused_its_store_tells_the_others() {
+    let home = tempdir().unwrap();
+    launch(&home, "", 1);
+    let text = "[ $RANK = 0 ] || export COSCATTER_STORE=~/results; export COSCATTER_JOIN_TIMEOUT=1h; only 10";
+    let options = format!("-n 2 --grace 1h --store {}/empty", home.path().display());
+    let ended = Job::start(&mut script(&options, home.path(), "", text)).wait();
+    assert_eq!(results(&ended).iter().filter(|it| it.contains("belongs to the job")).count(), 2, "{ended:?}");
+}
+
+#[test]
 fn a_recovery_spends_a_permit_that_a_crash_has_left_unspent() {
     let home = tempdir().unwrap();
     let store = home.path().join("results");
@@ -89,7 +140,7 @@ fn a_recovery_spends_a_permit_that_a_crash_has_left_unspent() {
         || Vec::from_iter(files(&store).into_keys().filter(|it| it.to_string_lossy().contains("/begun-")));
     launch(&home, &job, 1);
     let [mark] = marks().try_into().unwrap();
-    std::fs::remove_file(&mark).unwrap();
+    std::fs::remove_dir_all(mark.parent().unwrap()).unwrap();
     assert_eq!((results(&launch(&home, &job, 1)), marks()), (vec!["1 right"], vec![mark]));
 }
 

@@ -363,7 +363,7 @@ impl Control {
     /// `is_settled` is as for [`vacancy_message`](Self::vacancy_message).
     pub fn post(&mut self, mail: &mut Mail, bytes: &[u8], is_settled: impl Fn(BlockId) -> bool) {
         self.directory.world.is_leaving = self.is_leaving();
-        self.directory.vacant = self.vacant_seats(mail);
+        (self.directory.has_results, self.directory.vacant) = (self.has_results(), self.vacant_seats(mail));
         self.directory.handle(
             mail.now,
             bytes,

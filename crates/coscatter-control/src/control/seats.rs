@@ -10,10 +10,10 @@
 use super::Control;
 use crate::history::state::RecoveryState;
 use crate::liveness::watch::Heartbeat;
-use crate::membership::directory::{ASK_LIFE, Answer, SeatPost};
+use crate::membership::directory::{ASK_GAP, ASK_LIFE, Answer, SeatPost};
 use crate::membership::fencing::{Claim, GRACE};
 use crate::recovery::Ruling;
-use coscatter_base::{BlockId, Durability, LostStores, MemberInfo, Rank, Time};
+use coscatter_base::{BlockId, Durability, EpochId, LostStores, MemberInfo, Rank, Time};
 use coscatter_channel::Mail;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -43,10 +43,11 @@ struct Request {
 #[derive(Default)]
 pub(super) struct Seats {
     own: Seat,
+    told_voters_at: Time,
     /// When its disk last answered, or had nothing to save.
     pub disk_seen_at: Time,
-    /// On rank 0: the members whose seats are wanted, each with when it last said so.
-    contested: BTreeMap<Rank, Time>,
+    /// On rank 0: the members whose seats are wanted, each with its rival's history, and when it last said so.
+    contested: BTreeMap<Rank, (Option<EpochId>, Time)>,
     /// On rank 0, while there are any: the ranks that may lack blocks.
     unsound: BTreeSet<Rank>,
 }
@@ -57,7 +58,7 @@ impl Control {
     }
 
     /// Whether this process has results to keep a seat for. Those who greet one in a `close` may be the next run.
-    fn has_results(&self) -> bool {
+    pub(super) fn has_results(&self) -> bool {
         self.settings.job_config.durability == Durability::Stored
             && self.coordinator.is_some()
             && self.memory.given.is_some()
@@ -86,7 +87,7 @@ impl Control {
                 self.directory.hear_answer(now, &member, Answer::Free)
             }
             SeatPost::Answer(member, answer) => self.directory.hear_answer(now, &member, answer),
-            SeatPost::Contested(member) => self.confirm(now, &member),
+            SeatPost::Contested(member, stranger) => self.confirm(now, &member, stranger),
             SeatPost::Confirmed(voter, is_leased) => self.hear_voter(now, voter, is_leased),
         }
     }
@@ -98,7 +99,7 @@ impl Control {
             return Answer::Released(epoch.history);
         }
         if claim.has_joined() {
-            return Answer::Free;
+            return if self.directory.stranger(now).is_some() { Answer::Held } else { Answer::Free };
         }
         // The job may be waiting for this very process, which only a newcomer can end.
         let owners = coordinator.roster.topology().primaries(me).into_iter().chain([me]);
@@ -128,24 +129,25 @@ impl Control {
             Answer::Held
         };
         self.seats.own = Seat::Asked(request.into());
-        self.tell_voters(now);
+        self.tell_voters(now, None);
         answer
     }
 
-    fn tell_voters(&mut self, now: Time) {
+    fn tell_voters(&mut self, now: Time, stranger: Option<EpochId>) {
         let Some(roster) = self.coordinator.as_ref().map(|it| it.roster.clone()) else { return };
         let own = self.member_info().clone();
+        self.seats.told_voters_at = now;
         for voter in roster.topology().voters() {
             if voter == own.rank {
-                self.confirm(now, &own);
+                self.confirm(now, &own, stranger);
             } else {
-                let post = SeatPost::Contested(own.clone());
+                let post = SeatPost::Contested(own.clone(), stranger);
                 self.directory.post_on_seat(&roster.member_infos()[voter.index()], post);
             }
         }
     }
 
-    fn confirm(&mut self, now: Time, member: &MemberInfo) {
+    fn confirm(&mut self, now: Time, member: &MemberInfo, stranger: Option<EpochId>) {
         let known =
             self.coordinator.as_ref().and_then(|it| it.roster.member_infos().get(member.rank.index()));
         // It may have taken a new name.
@@ -153,11 +155,11 @@ impl Control {
             return;
         };
         let (me, is_leased) = (self.settings.rank, self.vacancies.leased(now).any(|it| it == member.rank));
-        if !is_leased {
+        if !is_leased && stranger.is_none() {
             self.vacancies.note_asker(now, &self.settings, known);
         }
         if me == Rank(0) {
-            self.seats.contested.insert(member.rank, now);
+            self.seats.contested.insert(member.rank, (stranger, now));
         }
         if member.rank == me {
             self.hear_voter(now, me, is_leased);
@@ -206,7 +208,12 @@ impl Control {
         if matches!(self.seats.own, Seat::Released(until) if now >= until) {
             self.directory.is_superseded = true;
         }
-        self.seats.contested.retain(|_, at| now < *at + GRACE);
+        if let Some(history) =
+            self.directory.stranger(now).filter(|_| now >= self.seats.told_voters_at + ASK_GAP)
+        {
+            self.tell_voters(now, Some(history));
+        }
+        self.seats.contested.retain(|_, (_, at)| now < *at + GRACE);
         let Some(coordinator) = self.coordinator.as_ref().filter(|_| !self.seats.contested.is_empty()) else {
             return;
         };
@@ -223,11 +230,12 @@ impl Control {
             return Ruling::default();
         };
         let Seats { contested, unsound, .. } = &*self.seats;
-        let may_release = self.vacancies.leased(now).next().is_none();
+        let outlasted = contested.values().find_map(|(stranger, _)| *stranger);
+        let may_release = outlasted.is_none() && self.vacancies.leased(now).next().is_none();
         let asked = contested.keys().copied().filter(|_| may_release);
         let released =
             coordinator.epoch_config.epoch.releasable(coordinator.roster.topology(), asked, unsound);
-        Ruling { released }
+        Ruling { released, outlasted }
     }
 
     /// On rank 0: `all` ranks have answered, and need no new epoch.
@@ -238,7 +246,8 @@ impl Control {
         ruling
     }
 
-    pub(super) fn obey_ruling(&mut self, now: Time, Ruling { released }: &Ruling) {
+    pub(super) fn obey_ruling(&mut self, now: Time, Ruling { released, outlasted }: &Ruling) {
+        outlasted.iter().for_each(|&history| self.directory.outlast(now, history));
         if let (Seat::Asked(request), Some(history)) = (&self.seats.own, self.history())
             && released.contains(&self.settings.rank)
             && now < request.asked_at + GRACE

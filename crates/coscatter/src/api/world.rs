@@ -144,6 +144,9 @@ impl World {
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.requests.joined_within(patience, config.join_timeout)?
         else {
+            if let Some(refusal) = &engine.refusal {
+                return Err(Error::clone(refusal));
+            }
             return Err(Error::JoinTimeout { missing: engine.requests.status()?.unreachable });
         };
         // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.

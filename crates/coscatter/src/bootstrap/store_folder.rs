@@ -8,8 +8,9 @@
 //! | one of that job with a name | `STORE/world-DIGEST-0` |
 //! | one of another job, such as a serial tool's | `STORE/job-ID-RANK`, laid out likewise |
 //!
-//! A copy that the user names keeps this layout. So do the folders of earlier releases, which had their first world in
-//! `STORE` under any name, and one that followed N closes in `after-close-N`.
+//! Once a world has closed N times in its folder, it has the subfolder `after-close-N`. So a store is out of date that a
+//! rank was killed before it could remove. A copy that the user names keeps this layout. So do the folders of earlier releases,
+//! which had their first world in `STORE` under any name.
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::world_id::{Joining, Origin, digest};
@@ -18,11 +19,17 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+const AFTER_CLOSE: &str = "after-close-";
+
 /// Where a rank's store is.
 pub(crate) struct StoreFolder {
     pub place: Place,
     /// The folders above the rank's own that are the job's.
     pub in_use: Vec<PathBuf>,
+    /// How often the world has closed here.
+    pub closes: u32,
+    /// The folder that a close makes, if it removes the stores.
+    pub after_close: Option<PathBuf>,
 }
 
 impl StoreFolder {
@@ -34,16 +41,21 @@ impl StoreFolder {
         } else {
             store.to_owned()
         };
-        let (first, own) = (after_last_close(&root), root.join(subfolder(&joining.world)));
-        let needs_own =
-            default.is_some() && joining.world != MAIN_WORLD && !store::has_world(&first, &joining.world);
-        let folder = if needs_own || own.is_dir() { after_last_close(&own) } else { first };
+        let own = root.join(subfolder(&joining.world));
+        let needs_own = default.is_some()
+            && joining.world != MAIN_WORLD
+            && !store::has_world(&after_closes(&root, count_closes(&root)), &joining.world);
+        let root = if needs_own || own.is_dir() { own } else { root };
+        let closes = count_closes(&root);
+        let folder = after_closes(&root, closes);
         let depth =
             folder.strip_prefix(default.unwrap_or(store)).map_or(0, |rest| rest.components().count() + 1);
         let place = if default.is_some() { Place::Temporary } else { Place::Given };
         Ok(StoreFolder {
             place: place(folder.join(format!("rank-{}", config.rank))),
             in_use: Vec::from_iter((1..=depth).map(|up| "../".repeat(up).into())),
+            closes,
+            after_close: default.map(|_| after_closes(&root, closes.saturating_add(1))),
         })
     }
 }
@@ -53,11 +65,17 @@ fn subfolder(world: &str) -> String {
     format!("world-{:016x}-0", digest(&(vec![world], vec![None::<&str>])))
 }
 
+fn after_closes(root: &Path, closes: u32) -> PathBuf {
+    if closes == 0 { root.to_owned() } else { root.join(format!("{AFTER_CLOSE}{closes}")) }
+}
+
+fn closes_before(folder: &Path) -> Option<u32> {
+    folder.file_name()?.to_str()?.strip_prefix(AFTER_CLOSE)?.parse().ok()
+}
+
 /// A shared folder may hide its names. If it can't be entered either, the store says so.
-fn after_last_close(root: &Path) -> PathBuf {
-    let closes = |it: &PathBuf| it.file_name()?.to_str()?.strip_prefix("after-close-")?.parse::<u32>().ok();
-    let all = subfolders(root).unwrap_or_default().into_iter().filter(|it| closes(it).is_some());
-    all.max_by_key(closes).unwrap_or_else(|| root.to_owned())
+fn count_closes(root: &Path) -> u32 {
+    subfolders(root).unwrap_or_default().iter().filter_map(|it| closes_before(it)).max().unwrap_or(0)
 }
 
 fn subfolders(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -77,7 +95,9 @@ pub fn holds_unclosed_job(folder: &Path) -> bool {
     let mut unseen = vec![folder.to_owned()];
     while let Some(root) = unseen.pop() {
         match subfolders(&root) {
-            Ok(inner) if !store::holds_unclosed_job(&root) => unseen.extend(inner),
+            Ok(inner) if !store::holds_unclosed_job(&after_closes(&root, count_closes(&root))) => {
+                unseen.extend(inner.into_iter().filter(|it| closes_before(it).is_none()))
+            }
             _ => return true,
         }
     }

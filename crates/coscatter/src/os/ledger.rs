@@ -1,4 +1,4 @@
-//! What `coscatter run` keeps for its ranks: which processes it has started, and which worlds' names those have used.
+//! What `coscatter run` keeps for its ranks: which processes it has started, which worlds' names those have used, and which worlds have begun.
 //!
 //! It is a list of 64-bit words in a file in memory. So it lasts just as long as the launch, and no other user can reach it.
 

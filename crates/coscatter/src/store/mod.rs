@@ -43,9 +43,9 @@ pub(crate) use folder::Place;
 pub use job::job_in_store;
 pub(crate) use job::{MAX_NAME_BYTES, has_world, holds_unclosed_job};
 pub use loose::{read_in_store, write_in_store};
-pub(crate) use owner::{Applicant, MAIN_WORLD, Resumes, quoted, world_name};
+pub(crate) use owner::{Applicant, MAIN_WORLD, Refusal, Resumes, quoted, world_name};
 pub use path::sync as sync_folder;
-pub(crate) use permit::PermitFile;
+pub(crate) use permit::{Beginning, PermitFile};
 pub use permit::{grant as grant_permit, new_job};
 pub use restore::{Restored, restore_stores};
 pub(crate) use serving::Serving;
@@ -65,6 +65,8 @@ use vacated::Vacated;
 
 const OVERTAKEN: &str =
     "another start of this rank still writes to it, or has since; end one of the two, and restart this rank";
+const BEGUN_ELSEWHERE: &str = "another start with this id and world name has just begun the job on another store, and a job \
+     begins only once. Give each case its own id, or its own COSCATTER_WORLD";
 
 /// What a store held when it was opened. All of it is verified, and durable once a save has succeeded.
 #[derive(Debug, PartialEq)]
@@ -98,60 +100,85 @@ pub(crate) struct Store {
     state: StateFile,
     quarantine: Quarantine,
     folder: Folder,
+    /// For a temporary store: the folder whose making says that all stores beside this one are out of date.
+    pub after_close: Option<std::path::PathBuf>,
+    /// It comes after `folder`, whose removal makes room.
+    close_note: Option<CloseNote>,
+}
+
+/// Makes that folder, and again when it is dropped, since a full disk may have had no room for it.
+struct CloseNote(std::path::PathBuf);
+
+impl CloseNote {
+    fn write(&self) {
+        if let (Ok(()), Some(above)) = (crate::os::private::create_folder(&self.0), self.0.parent()) {
+            let _ = path::open(above, false).and_then(|it| path::sync(&it));
+        }
+    }
+}
+
+impl Drop for CloseNote {
+    fn drop(&mut self) {
+        self.write();
+    }
 }
 
 impl Store {
     /// Locks the folder, making it if need be, and checks all that it holds.
     pub fn open(place: Place, applicant: impl Into<Applicant>) -> Result<(Store, Found)> {
-        let doing = format!("opening the store {}", place.path().display());
+        Store::try_open(place.clone(), applicant.into()).map_err(|error| Store::not_opened(&place, error))
+    }
+
+    pub fn not_opened(place: &Place, error: io::Error) -> Error {
+        Error::from_io(format!("opening the store {}", place.path().display()), error)
+    }
+
+    /// Like [`Store::open`]. The error holds a [`Refusal`] if the store is another job's or world's.
+    pub fn try_open(place: Place, applicant: Applicant) -> io::Result<(Store, Found)> {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
-        let open = || {
-            let applicant: Applicant = applicant.into();
-            let mut folder = Folder::take(place.clone(), applicant.has_lease)?;
-            if folder.is_temporary() && job::is_discarded(folder.open(names::JOB, OFlags::RDONLY)) {
-                folder.discard_if_temporary();
-                drop(folder);
-                folder = Folder::lock(place)?;
-            }
-            let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant));
-            let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let (mut state, saved) = StateFile::open(&folder, random()?)?;
-            state.check_fenceable(&folder).inspect_err(|_| folder.leave_untouched())?;
-            let location = location::locate(&folder, &mut state, saved.as_deref())?;
-            let (files, blocks) = Files::open(&folder, random()?)?;
-            let quarantine = Quarantine::open(&folder, random()?)?;
-            let has_damaged = claim.has_damaged(&folder)
-                || state.is_damaged()
-                || files.has_damaged()
-                || !quarantine.is_empty();
-            let found = Found { id: state.id(), location, saved, blocks, has_damaged };
-            let mut store = Store {
-                in_use: Vec::new(),
-                unspent_permit: None,
-                claim,
-                is_prepared: false,
-                ousted_by: None,
-                annexed: Vec::new(),
-                vacated: Vec::new(),
-                rereads: 0,
-                spill: Default::default(),
-                files,
-                state,
-                quarantine,
-                folder,
-            };
-            if store.claim.has_history {
-                store.state.sync()?;
-            } else {
-                match store.prepare() {
-                    // It has no room to fence an earlier start, so it tries again at its first write, like any other.
-                    Err(_) if store.state.is_contested && store.ousted_by.is_none() => {}
-                    prepared => prepared.and_then(|()| store.state.leave_blank())?,
-                }
-            }
-            io::Result::Ok((store, found))
+        let mut folder = Folder::take(place.clone(), applicant.has_lease)?;
+        if folder.is_temporary() && job::is_discarded(folder.open(names::JOB, OFlags::RDONLY)) {
+            folder.discard_if_temporary();
+            drop(folder);
+            folder = Folder::lock(place)?;
+        }
+        let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, applicant));
+        let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
+        let (mut state, saved) = StateFile::open(&folder, random()?)?;
+        state.check_fenceable(&folder).inspect_err(|_| folder.leave_untouched())?;
+        let location = location::locate(&folder, &mut state, saved.as_deref())?;
+        let (files, blocks) = Files::open(&folder, random()?)?;
+        let quarantine = Quarantine::open(&folder, random()?)?;
+        let has_damaged =
+            claim.has_damaged(&folder) || state.is_damaged() || files.has_damaged() || !quarantine.is_empty();
+        let found = Found { id: state.id(), location, saved, blocks, has_damaged };
+        let mut store = Store {
+            in_use: Vec::new(),
+            unspent_permit: None,
+            claim,
+            is_prepared: false,
+            ousted_by: None,
+            annexed: Vec::new(),
+            vacated: Vec::new(),
+            rereads: 0,
+            spill: Default::default(),
+            files,
+            state,
+            quarantine,
+            folder,
+            after_close: None,
+            close_note: None,
         };
-        open().map_err(|error| Error::from_io(doing, error))
+        if store.claim.has_history {
+            store.state.sync()?;
+        } else {
+            match store.prepare() {
+                // It has no room to fence an earlier start, so it tries again at its first write, like any other.
+                Err(_) if store.state.is_contested && store.ousted_by.is_none() => {}
+                prepared => prepared.and_then(|()| store.state.leave_blank())?,
+            }
+        }
+        Ok((store, found))
     }
 
     pub fn has_neighbours(&self) -> bool {
@@ -189,13 +216,19 @@ impl Store {
         Ok(())
     }
 
-    fn spend_permit(&mut self, saved: &[u8]) -> io::Result<()> {
-        if let Some(permit) =
-            self.unspent_permit.as_ref().filter(|_| !coscatter_control::has_only_promised(saved))
-        {
-            permit.spend()?;
-            self.unspent_permit = None;
+    /// The first save that has an epoch reserves the permit before it, and spends it afterwards.
+    fn save_own(&mut self, state: &Bytes) -> io::Result<()> {
+        let Some(permit) =
+            self.unspent_permit.as_mut().filter(|_| !coscatter_control::has_only_promised(state))
+        else {
+            return self.state.save(&mut self.folder, state);
+        };
+        if !permit.reserve(self.state.id())? {
+            return Err(io::Error::other(*self.ousted_by.insert(BEGUN_ELSEWHERE)));
         }
+        self.state.save(&mut self.folder, state)?;
+        permit.spend()?;
+        self.unspent_permit = None;
         Ok(())
     }
 
@@ -274,6 +307,8 @@ impl Store {
     }
 
     fn close(&mut self) {
+        self.close_note = self.after_close.take().map(CloseNote);
+        self.close_note.iter().for_each(CloseNote::write);
         self.claim.record.end = if self.folder.is_temporary() { End::Discarded } else { End::Kept };
         // If this fails, a launcher keeps a store that it could have removed.
         let _ = self.claim.record.write(&self.folder);
@@ -354,8 +389,7 @@ impl Store {
                 DiskRequest::KeepDamaged => self.settle_damaged(Quarantine::keep),
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
-                    let saved = prepared.and_then(|()| self.state.save(&mut self.folder, &state));
-                    let saved = saved.and_then(|()| self.spend_permit(&state));
+                    let saved = prepared.and_then(|()| self.save_own(&state));
                     if saved.as_ref().is_err_and(state::is_lost) {
                         self.ousted_by.get_or_insert(SUPERSEDED);
                     }

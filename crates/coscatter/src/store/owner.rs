@@ -29,6 +29,11 @@ pub(crate) enum Resumes {
     Unrecorded,
 }
 
+/// Why a store is not the applicant's.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refusal(pub String);
+
 /// Who asks for a store.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Applicant {

@@ -193,14 +193,14 @@ impl Serving {
         self
     }
 
-    /// The job is over: nobody will look for a temporary store again. `first` runs on the store's thread.
-    pub fn close_after(&self, first: impl FnOnce() + Send + 'static) {
-        let _ = self.orders.send(Order::Close(Box::new(first)));
+    /// The job is over: nobody will look for a temporary store again.
+    pub fn close(&self) {
+        self.close_after(|| {});
     }
 
-    #[cfg(test)]
-    pub fn close(self) {
-        self.close_after(|| {});
+    /// `first` runs on the store's thread.
+    fn close_after(&self, first: impl FnOnce() + Send + 'static) {
+        let _ = self.orders.send(Order::Close(Box::new(first)));
     }
 
     /// Like dropping it, but once `has_given_up` the disk has only `patience`, less the time for which it has hung already.

@@ -7,7 +7,7 @@ use super::*;
 use crate::membership::fencing::{GRACE, GRACE_STEP};
 use coscatter_base::{Durability, LostStores};
 
-const ASK_GAP: Duration = Duration::from_millis(200);
+pub(crate) const ASK_GAP: Duration = Duration::from_millis(200);
 /// A question is dropped once there has been no news of the other process for so long.
 pub(crate) const ASK_LIFE: Duration = Duration::from_secs(2);
 /// By then the members have missed the one that they released, and have made themselves known at the seeds.
@@ -19,8 +19,8 @@ pub(crate) enum SeatPost {
     /// To a member, from a process of its rank that has started later.
     Ask(Claim, StoreKind),
     Answer(Claim, Answer),
-    /// To the voters, from a member whose seat is wanted.
-    Contested(MemberInfo),
+    /// To the voters, from a member whose seat is wanted. It names the history that its rival runs in, if any.
+    Contested(MemberInfo, Option<EpochId>),
     /// This voter takes the receiver for its rank, and says whether a move has a lease of that.
     Confirmed(Rank, bool),
 }

@@ -5,6 +5,7 @@ mod addressee;
 mod announce;
 mod asking;
 mod foreign;
+mod strangers;
 mod worlds;
 
 use super::fencing::{Change, Claim, Contender, Held, MemberSlot, Stamp, Verdict};
@@ -12,7 +13,7 @@ use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use crate::history::state::{CommitId, Epoch, Timeline};
 use asking::Asking;
-pub(crate) use asking::{ASK_LIFE, Answer, BOND, SeatPost};
+pub(crate) use asking::{ASK_GAP, ASK_LIFE, Answer, BOND, SeatPost};
 use bytes::Bytes;
 use coscatter_base::{EpochId, Fault, Incarnation, MemberInfo, Rank, Stop, Time, mix};
 use foreign::Provenance;
@@ -139,6 +140,9 @@ pub(crate) struct Directory {
     pub has_met_history: bool,
     pub vetting: Vetting,
     asking: Box<Asking>,
+    stranger: Option<strangers::Stranger>,
+    /// This member has results to keep its seat for.
+    pub has_results: bool,
     /// Until then it does not know whether it will keep its seat, and passes no rival for its silence.
     pub truce_until: Time,
     /// While a post is handled: the ranks whose members need not be asked for their seats.
@@ -192,6 +196,8 @@ impl Directory {
             has_met_history: false,
             vetting: Vetting::default(),
             asking: Box::default(),
+            stranger: None,
+            has_results: false,
             truce_until: Time::ZERO,
             vacant: Vec::new(),
             seat_post: None,
@@ -354,6 +360,9 @@ impl Directory {
     fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
         if self.spares(now, rival) {
             return Verdict::Undecided;
+        }
+        if let Some(verdict) = self.meet_stranger(now, rival) {
+            return verdict;
         }
         let (version, lead) = (self.own.version(), self.own.lead());
         let unsettled = self.must_ask(rival).then(|| Box::new(self.own.clone()));

@@ -75,6 +75,14 @@ impl Claim {
         self.first_name
     }
 
+    pub fn age(&self) -> Duration {
+        self.age
+    }
+
+    pub fn history(&self) -> Option<EpochId> {
+        self.joined.map(|(history, ..)| history)
+    }
+
     pub fn stamp(&self) -> Stamp {
         Stamp(self.first_name, self.age)
     }
@@ -354,6 +362,11 @@ impl Contender {
     pub fn retract(&mut self) {
         self.claim.succeeds.retain(|(name, _)| self.former_names.contains(name));
         self.claim.version = self.claim.version.saturating_add(1);
+    }
+
+    /// Settles with `rival` whatever their ages.
+    pub fn beat(&mut self, rival: &Claim) -> Verdict {
+        self.settle(rival.name(), Ground::Proof)
     }
 
     /// Meets another process of this rank. The news of it was sent no earlier than `sent`.

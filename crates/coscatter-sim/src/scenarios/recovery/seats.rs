@@ -145,11 +145,11 @@ fn a_job_keeps_its_seats_against_ranks_that_meet_unheard_even_if_it_lacks_one() 
 
 /// Only a copy of an unused permit lets that history begin.
 #[test]
-fn a_live_job_that_meets_a_second_beginning_stops_and_names_the_commit_that_this_lacks() {
+fn a_whole_job_keeps_its_seats_against_a_younger_history() {
     let (trial, members) = begin_beside_the_job(Permit::Unspent, &[]);
-    for (rank, pid) in (0..).map(Rank).zip(members) {
-        assert_eq!(trial.stop_of(pid), Some(Stop::Forked { ranks: vec![rank], round: Round(1) }));
-    }
+    assert!(members.iter().all(|&pid| misses_nobody(&trial, pid)), "the live job has been ousted");
+    let stops = Vec::from_iter(trial.newest().into_iter().map(|pid| trial.stop_of(pid)));
+    assert!(stops.iter().all(|stop| matches!(stop, Some(Stop::Forked { .. }))), "{stops:?}");
 }
 
 #[test]

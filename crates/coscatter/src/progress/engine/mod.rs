@@ -32,7 +32,7 @@ use coscatter_core::node::{Event, StartupState};
 use coscatter_os::fork;
 use drivers::{Shared, alarm_failed, callers_stack};
 use headroom::Headroom;
-use opening::Opened;
+use opening::{Opened, Opening};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
@@ -44,6 +44,8 @@ pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(3);
 /// A running engine. Dropping this stops it, and tells no other rank.
 pub(crate) struct Running {
     pub requests: Arc<RequestQueue>,
+    /// The store was refused, and the engine only tells the other ranks. A join that times out meanwhile gives this.
+    pub refusal: Option<Box<Error>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -71,16 +73,30 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     let is_stored = settings.job_config.durability == Durability::Stored;
     let mut held_seeds = HeldSeeds::default();
     // Seeds that are free are held while the store opens. A predecessor's are free once its lock is ours.
-    let opened =
-        is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds)).transpose()?;
-    let observer = boxed(|| Observer::new(config, &key))?;
-    let net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds)))?;
-    set_going(config, settings, joining, Parts { opened, observer, net, subscriber, clock, wall_clock })
+    let opening = is_stored.then(|| opening::open(config, &settings, &key, joining, &mut held_seeds));
+    let (opened, refusal) = match opening.transpose()? {
+        // Ranks that can already talk tell each other.
+        Some(Opening::Refused(error)) if config.size == 1 || config.is_introduced => return Err(error),
+        Some(Opening::Refused(error)) => (None, Some(Box::new(error))),
+        Some(Opening::Opened(opened)) => (Some(opened), None),
+        None => (None, None),
+    };
+    let first_cause = |error| refusal.as_deref().cloned().unwrap_or(error);
+    let observer = boxed(|| Observer::new(config, &key)).map_err(first_cause)?;
+    let net = boxed(|| Net::bind(net_config(config, &settings, key, held_seeds))).map_err(first_cause)?;
+    set_going(
+        config,
+        settings,
+        joining,
+        Parts { opened, refusal, observer, net, subscriber, clock, wall_clock },
+    )
 }
 
 /// What an engine is made of.
 struct Parts {
     opened: Option<Box<Opened>>,
+    /// The engine is only to tell the other ranks of this.
+    refusal: Option<Box<Error>>,
     observer: Box<Observer>,
     net: Box<Net>,
     subscriber: tracing::Dispatch,
@@ -90,12 +106,12 @@ struct Parts {
 
 #[inline(never)] // Its frame is large, and the caller's stack may be small.
 fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Parts) -> Result<Running> {
-    let Parts { opened, observer, net, subscriber, clock, wall_clock } = parts;
+    let Parts { opened, refusal, observer, net, subscriber, clock, wall_clock } = parts;
     let (names_store, may_resize, lost) = (config.names_store(), config.resize, config.lost.clone());
-    let (is_stored, links) = (opened.is_some(), config.links);
-    let (opened, found, beside, permit, renewal) = if let Some(opened) = opened {
-        let Opened { store, found, beside, permit, renewal } = *opened;
-        (Some(store), found, beside, permit, renewal)
+    let (is_stored, links) = (opened.is_some() || refusal.is_some(), config.links);
+    let (opened, found, beside, permit) = if let Some(opened) = opened {
+        let Opened { store, found, beside, permit } = *opened;
+        (Some(store), found, beside, permit)
     } else {
         let found = Found {
             id: random()?,
@@ -104,7 +120,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             blocks: Vec::new(),
             has_damaged: false,
         };
-        (None, found, None, Permit::Unneeded, None)
+        (None, found, None, Permit::Unneeded)
     };
     let Joining { id: world, is_one_of_several, .. } = *joining;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
@@ -123,7 +139,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
     let boot = boot(config, &settings, &net, (found, permit), (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let moved_seeds = MovedSeeds::of(config)?;
-    let engine_requests = requests.clone();
+    let (engine_requests, withdrawal) = (requests.clone(), refusal.clone());
     // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
     // One box for all would first be put together on that stack.
     let boot = Box::new(boot);
@@ -146,6 +162,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;
             engine.use_contacts();
+            withdrawal.into_iter().for_each(|error| engine.withdraw(Duration::ZERO, *error));
             engine.inherit_leases();
             *shared.progress_lock.lock() = Some(engine);
             requests.offer(Arc::<Shared>::downgrade(&shared));
@@ -156,14 +173,14 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
-            store.close_after(move || renewal.iter().for_each(|it| it.renew()));
+            store.close();
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);
         }
         crate::os::logs::flush(&logs.subscriber());
         requests.finish(end);
         store.into_iter().for_each(|store| store.stop(|| true, DISK_PATIENCE));
     })?;
-    Ok(Running { requests, thread: Some(thread) })
+    Ok(Running { requests, refusal, thread: Some(thread) })
 }
 
 fn net_config(config: &Config, settings: &Settings, key: Key, held_seeds: HeldSeeds) -> NetConfig {

@@ -8,10 +8,11 @@ use crate::bootstrap::store_folder::StoreFolder;
 use crate::bootstrap::world_id::{Joining, Origin};
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
+use crate::os::ledger::Ledger;
 use crate::os::logs::Logs;
 use crate::os::stack::boxed;
 use crate::os::threads;
-use crate::store::{Applicant, Found, PermitFile, Resumes, Store, await_release};
+use crate::store::{Applicant, Beginning, Found, PermitFile, Refusal, Resumes, Store, await_release};
 use crate::transport::{HeldSeeds, StandIn};
 use coscatter_base::{OtherStore, Permit, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
@@ -27,8 +28,12 @@ pub(super) struct Opened {
     pub found: Found,
     pub beside: Option<Vec<OtherStore>>,
     pub permit: Permit,
-    /// The permit that a close renews, since it removes the stores.
-    pub renewal: Option<Box<PermitFile>>,
+}
+
+pub(super) enum Opening {
+    Opened(Box<Opened>),
+    /// The store is another job's or world's. The other ranks are to hear of that, or they would wait for this one.
+    Refused(Error),
 }
 
 /// `seeds` gets those that this rank has held throughout.
@@ -41,7 +46,7 @@ pub(super) fn open(
     key: &Key,
     joining: &Joining,
     seeds: &mut HeldSeeds,
-) -> Result<Box<Opened>> {
+) -> Result<Opening> {
     *seeds = HeldSeeds::take(config.interface.as_deref(), &config.seeds);
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, subscriber) = (boxed(|| Ok(config.clone()))?, tracing::dispatcher::get_default(Clone::clone));
@@ -91,20 +96,27 @@ fn stand_in_at(seeds: HeldSeeds, config: &Config, settings: &Settings, key: &Key
     StandIn::bind(super::net_config(config, settings, key.clone(), seeds)).map(Box::new)
 }
 
-fn open_here(config: &Config, joining: &Joining) -> Result<Box<Opened>> {
+fn open_here(config: &Config, joining: &Joining) -> Result<Opening> {
     let root = config.store.clone().unwrap_or_default();
-    let StoreFolder { place, in_use } = StoreFolder::choose(config, joining)
-        .map_err(|error| Error::from_io(format!("choosing a store in {}", root.display()), error))?;
+    let choose = || {
+        StoreFolder::choose(config, joining)
+            .map_err(|error| Error::from_io(format!("choosing a store in {}", root.display()), error))
+    };
+    let StoreFolder { place, in_use, closes, after_close } = choose()?;
     let Joining { job, world, origin, .. } = joining;
+    let beginning = Beginning { job, world, closes };
     let find_permit = || match origin {
         Origin::New => None,
-        Origin::Launch(top) => PermitFile::find(&root, job, world, Some(top)),
-        Origin::Given => PermitFile::find(&root, job, world, None),
+        // Only its ledger could tell a restart whether the launcher's permit is spent.
+        Origin::Launch(top) if config.restarts == 0 || Ledger::of_launcher().is_some() => {
+            PermitFile::find(&root, beginning, Some(top))
+        }
+        Origin::Launch(_) | Origin::Given => PermitFile::find(&root, beginning, None),
     };
     let resumes = match origin {
         Origin::New => Resumes::Nothing,
         // Until it has begun, a store that records no job can't be this one's.
-        Origin::Launch(_) if !find_permit().is_some_and(|it| it.is_spent()) => Resumes::Recorded,
+        Origin::Launch(_) if find_permit().is_none_or(|it| it.is_free()) => Resumes::Recorded,
         Origin::Launch(_) | Origin::Given => Resumes::Unrecorded,
     };
     let has_lease = crate::observe::has_lease(config);
@@ -112,18 +124,29 @@ fn open_here(config: &Config, joining: &Joining) -> Result<Box<Opened>> {
     if config.resize && !has_lease {
         await_release(place.path(), config.join_timeout / 2);
     }
-    let (mut store, found) =
-        Store::open(place, Applicant { job: job.clone(), world: world.clone(), resumes, has_lease })?;
-    // Only now, since the store's last process could have spent it.
+    let applicant = Applicant { job: job.clone(), world: world.clone(), resumes, has_lease };
+    let (mut store, found) = match Store::try_open(place.clone(), applicant) {
+        Ok(opened) => opened,
+        Err(error) if error.get_ref().is_some_and(|it| it.is::<Refusal>()) => {
+            return Ok(Opening::Refused(Store::not_opened(&place, error)));
+        }
+        Err(error) => return Err(Store::not_opened(&place, error)),
+    };
+    // The store's last process may have been closing it.
+    if choose()?.closes > closes {
+        drop(store);
+        return open_here(config, joining);
+    }
+    // Only now, since that process could have spent it.
     let file = (config.rank == 0).then(find_permit).flatten();
-    store.unspent_permit = file.clone().filter(|it| !it.is_spent());
+    store.unspent_permit = file.clone().filter(|it| it.is_open_to(found.id));
     store.in_use = in_use.into_iter().chain(file.iter().flat_map(PermitFile::files)).collect();
+    store.after_close = after_close;
     let permit = match origin {
         Origin::New => Permit::Unneeded,
         _ if store.unspent_permit.is_some() => Permit::Unspent,
         _ => Permit::Lacking,
     };
     let beside = store.has_neighbours().then(|| store.look_beside());
-    let renewal = file.filter(|_| !config.names_store()).map(Box::new);
-    Ok(Box::new(Opened { store, found, beside, permit, renewal }))
+    Ok(Opening::Opened(Box::new(Opened { store, found, beside, permit })))
 }

@@ -47,7 +47,7 @@ pub fn permit(store: &Path, job: &str) {
         .unwrap()
         .flatten()
         .filter(|it| it.file_name().to_string_lossy().starts_with("begun-"));
-    marks.for_each(|it| std::fs::remove_file(it.path()).unwrap());
+    marks.for_each(|it| std::fs::remove_dir_all(it.path()).unwrap());
 }
 
 /// As a batch script does it: the job that was made in rank 0's store, or else a new one.
