@@ -208,6 +208,11 @@ impl Topology {
         &self.members[host.index()]
     }
 
+    /// No host has more.
+    pub fn most_ranks_a_host(&self) -> usize {
+        self.members.iter().map(Vec::len).max().unwrap_or(1)
+    }
+
     /// The rank of `host` that gathers its entries for `rank`: the one in the same local rank. These pairs are the rails.
     pub fn aggregator(&self, host: Host, rank: Rank) -> Rank {
         let members = self.members(host);

@@ -2,7 +2,7 @@
 
 use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
-use crate::plan::{Exponents, Finishes, Links, Sample, Summary};
+use crate::plan::{Bundling, Exponents, Finishes, Links, Sample, Summary};
 use coscatter_base::{
     BadInput, CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec,
     Topology,
@@ -118,6 +118,8 @@ pub struct Report {
     pub exponents: Exponents,
     /// The most that any of them holds in tables of its own writes.
     pub own_bytes: u64,
+    /// What they say to partitioning twice.
+    pub bundling: Bundling,
     /// Those of the round before.
     pub finishes: Finishes,
     /// What the ranks know of their links.
@@ -131,7 +133,7 @@ impl Report {
     pub fn called(
         rank: Rank,
         intent: Intent,
-        SourceReport { sample, exponents, own_bytes, needs_plan, neighbours, pattern_version }: SourceReport,
+        SourceReport { sample, exponents, own_bytes, bundling, needs_plan, neighbours, pattern_version }: SourceReport,
     ) -> Report {
         let camps = vec![Camp { intent, lowest: rank, count: 1 }];
         let writes_widely = neighbours.is_none();
@@ -142,6 +144,7 @@ impl Report {
             sample,
             exponents,
             own_bytes,
+            bundling,
             needs_plan,
             writers,
             writes_widely,
@@ -187,6 +190,7 @@ impl Report {
         }
         self.exponents.merge(other.exponents);
         self.own_bytes = self.own_bytes.max(other.own_bytes);
+        self.bundling = self.bundling.max(other.bundling);
         self.finishes.merge(other.finishes);
         self.links.merge(other.links);
         merge_into(&mut self.pattern_version, other.pattern_version, PatternVersion::merge);

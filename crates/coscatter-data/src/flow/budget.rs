@@ -2,7 +2,7 @@
 
 use crate::combine::{self, Scale};
 use crate::plan::{Exponents, Plan, Routes, Tiling, Usual};
-use coscatter_base::{Durability, Host, JobConfig, Layout, Malformed, Settings, Spec, Topology};
+use coscatter_base::{Durability, JobConfig, Layout, Malformed, Settings, Spec, Topology};
 use std::ops::Range;
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
@@ -131,8 +131,7 @@ pub(crate) fn of_gather(
     const MOST_TILE_VALUES: u64 = 128 << 10;
     // Its values, and its number in a wish and in a request.
     let slot_bytes = 8 * unit_values + 4;
-    let (layout, hosts) = (tiling.layout(), (0..topology.hosts() as u32).map(Host));
-    let local_ranks = hosts.map(|host| topology.members(host).len() as u64).max().unwrap_or(1);
+    let (layout, local_ranks) = (tiling.layout(), topology.most_ranks_a_host() as u64);
     let block_values = (layout.largest_block() * u64::from(layout.components())).saturating_mul(unit_values);
     let bytes = settings.job_config.accumulator_bytes(block_values) / 2;
     let window = (bytes / slot_bytes / (local_ranks + 1)).max(1 << LEAST_SHIFT);

@@ -41,7 +41,7 @@ impl Cargo {
             Message::Sent { .. } | Message::Expected { .. } | Message::Counts(_) => {
                 return Ok(Some(Cargo::Counts));
             }
-            Message::Data(_) | Message::Forwarded | Message::Relay => {
+            Message::Bundles(_) | Message::Data(_) | Message::Forwarded | Message::Relay => {
                 while !records.is_empty() {
                     if !take_record::<Header>(&mut records)?.1.is_empty() {
                         return Ok(Some(Cargo::Entries));

@@ -10,6 +10,9 @@ pub(crate) struct Balance {
     pub sum: u64,
 }
 
+/// What stands for bundles, where entries have their sweep.
+const BUNDLES: u64 = u64::MAX - 1;
+
 fn token(to: Rank, place: u64) -> u64 {
     mix(mix(to.0.into()) ^ place) | 1
 }
@@ -21,6 +24,14 @@ impl Balance {
 
     pub fn count_sent(&mut self, to: Rank, place: u64, count: u64) {
         self.sum = self.sum.wrapping_add(token(to, place).wrapping_mul(count));
+    }
+
+    pub fn count_bundled(&mut self, far_end: Rank, count: u64) {
+        self.count_sent(far_end, BUNDLES, count);
+    }
+
+    pub fn count_unbundled(&mut self, count: u64) {
+        self.count_merged(BUNDLES, count);
     }
 
     pub fn count_merged(&mut self, place: u64, count: u64) {

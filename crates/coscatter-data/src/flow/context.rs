@@ -4,7 +4,7 @@ use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use super::units;
 use crate::combine::{Entry, MOST_WORDS};
-use crate::plan::{Bucket, FEWEST_SLOTS, LinkSpeed, Plan, Routes};
+use crate::plan::{Bucket, Bundling, FEWEST_SLOTS, LinkSpeed, Plan, Routes, ZoneShape, Zones};
 use coscatter_base::{
     Durability, Host, JobConfig, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
 };
@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// The plan's verdict, which is the same on all ranks. None until it has come, and in a round that needs no plan.
     pub link: Option<LinkSpeed>,
     pub budget: Budget,
+    /// If the round is partitioned twice.
+    pub zones: Option<Zones>,
     pub is_gather: bool,
     /// About how many entries the plan expects in all, after each host has merged its own. 0 if nothing is known.
     entries: u64,
@@ -66,6 +68,7 @@ impl Context {
             is_planned: false,
             link: None,
             budget: Budget::unplanned(&spec),
+            zones: None,
             is_gather: false,
             entries: 0,
             unit_values: 1,
@@ -105,6 +108,21 @@ impl Context {
             self.fit_laps(plan.entries);
         }
         Ok(())
+    }
+
+    /// Numbers the zones, if the `plan` that it follows allows for two partitions.
+    pub fn draw_zones(&mut self, plan: &Plan, shape: ZoneShape) {
+        let is_open = self.budget.band == self.sweeps();
+        if plan.bundling == Bundling::Wanted && self.link == Some(LinkSpeed::Fast) && is_open {
+            self.zones = Some(Zones::new(shape, &self.routes, self.topology(), self.me()));
+            // Bundles share their credit with other records. So none of those may wait for its lap.
+            self.budget.lap = self.sweeps();
+        }
+    }
+
+    /// About how many entries a merger can expect.
+    pub fn entries_a_rank(&self) -> usize {
+        (self.entries / self.topology().size() as u64) as usize
     }
 
     /// Cuts a round of so many entries into laps, in each of which a connection has one turn.

@@ -63,6 +63,7 @@ pub(crate) fn next_hop(context: &Context, stage: Stage, merger: Rank) -> Result<
     let connections = [context.topology().gateways(context.host, merger), first_connection(context, to)];
     match (stage, connections.into_iter().find(|[near, _]| *near == context.me())) {
         (Stage::Gateway, Some([_, far])) if to != context.host => Ok((far, Kind::Data)),
+        (Stage::Bundles, Some([_, far])) if to != context.host => Ok((far, Kind::Bundles)),
         (Stage::Relay, _) if to != context.host => Ok((relay(context, to), Kind::Relay)),
         _ => Err(Malformed("a span for another stage")),
     }
@@ -111,8 +112,7 @@ pub(crate) fn thin_ways(context: &Context, routed: &[(Span, Rank)]) -> Vec<Optio
         *all += bytes;
         *fit &= bytes + same.len() * WAITING_RECORD_BYTES <= of_merger;
     }
-    let sizes = (0..topology.hosts()).map(|host| topology.members(Host(host as u32)).len());
-    let largest = sizes.max().unwrap_or(1);
+    let largest = topology.most_ranks_a_host();
     let little = 1..=RAIL_BYTES.min(GATEWAY_BYTES / near);
     let if_little = |(host, (bytes, fit))| (fit && little.contains(&bytes)).then_some((Host(host), bytes));
     let hosts = Vec::from_iter((0..).zip(by_host).filter_map(if_little));

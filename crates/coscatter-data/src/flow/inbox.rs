@@ -177,9 +177,19 @@ impl Inbox {
     }
 
     /// Whether some source needs its spans back, or has a later lot behind them, which may go back to an earlier sweep.
+    ///
+    /// The lot of a far end waits for those of the others, so that one fetch of a table serves all, or until another list follows it.
     pub fn is_urgent(&self, context: &Context) -> bool {
-        let can_wait = |feed: &Feed| feed.has_ended(context) && feed.until() == context.sweeps();
-        !self.is_empty() && self.feeds.iter().any(|feed| feed.head.is_some() && !can_wait(feed))
+        if self.is_empty() {
+            return false;
+        }
+        let (sources, far_ends) = self.feeds.split_at(context.neighbours().len());
+        let needs_pages = |feed: &&Feed| feed.head.is_some() && !(feed.has_ended(context) && feed.until() == context.sweeps());
+        let is_pressed = |feed: &Feed| feed.lists.len() > 1 || feed.reading.is_some_and(|it| !it.is_last);
+        let ready = far_ends.iter().filter(|feed| feed.head.is_some() || feed.has_ended(context));
+        let are_all_ready = ready.count() >= context.topology().place_at_connection(context.me()).1 as usize;
+        sources.iter().any(|feed| needs_pages(&feed))
+            || far_ends.iter().filter(needs_pages).any(|feed| are_all_ready || is_pressed(feed))
     }
 
     /// The spans of the sweeps before this come in order, and no source will add to them.
@@ -272,8 +282,16 @@ impl Inbox {
     }
 }
 
-/// An inbox for each [`Stage`].
-pub(crate) struct Inboxes([Inbox; Stage::ALL.len()]);
+/// An inbox for each [`Stage`]. That of the merger also has a feed from each far end, if the round is partitioned twice.
+pub(crate) struct Inboxes([Inbox; Stage::Unbundled as usize]);
+
+/// The inbox and the feed for what the rank in `local_rank` lends to a stage.
+fn feed_of(context: &Context, stage: Stage, local_rank: usize) -> (Stage, usize) {
+    match stage {
+        Stage::Unbundled => (Stage::Merger, context.neighbours().len() + local_rank),
+        _ => (stage, local_rank),
+    }
+}
 
 impl Index<Stage> for Inboxes {
     type Output = Inbox;
@@ -291,12 +309,17 @@ impl IndexMut<Stage> for Inboxes {
 
 impl Inboxes {
     pub fn new(context: &Context) -> Inboxes {
-        Inboxes(Stage::ALL.map(|_| Inbox::new(context.neighbours().len())))
+        Inboxes(std::array::from_fn(|_| Inbox::new(context.neighbours().len())))
+    }
+
+    /// The merger has all its entries only once each far end of this host has said so.
+    pub fn await_far_ends(&mut self, context: &Context) {
+        self[Stage::Merger].feeds.resize_with(2 * context.neighbours().len(), Feed::default);
     }
 
     /// Whether the aggregator can't tell which bucket comes next.
     pub fn is_starved(&self) -> bool {
-        self.0[..Stage::Merger as usize].iter().any(Inbox::is_starved)
+        [Stage::Relay, Stage::Gateway].into_iter().any(|stage| self[stage].is_starved())
     }
 
     /// Takes the lists of a handoff from a source of this host.
@@ -308,7 +331,11 @@ impl Inboxes {
     ) -> Result<(), Malformed> {
         while !records.is_empty() {
             let (handoff, spans, _) = take_record::<Handoff>(&mut records)?;
-            let (inbox, local_rank) = (&mut self[handoff.stage], context.topology().local_rank(from));
+            if handoff.stage == Stage::Unbundled {
+                self.await_far_ends(context);
+            }
+            let (stage, local_rank) = feed_of(context, handoff.stage, context.topology().local_rank(from));
+            let inbox = &mut self[stage];
             let feed = &mut inbox.feeds[local_rank];
             let follows = |last: Handoff| match last.is_last {
                 true => last.until < context.sweeps() && last.until <= handoff.until,
@@ -348,19 +375,21 @@ impl Inboxes {
         let few = pool_entries / LATE_PAGES_RATIO / context.neighbours().len();
         for (local_rank, &source) in context.neighbours().iter().enumerate() {
             let can_wait = |stage: Stage| {
-                let Feed { unreturned: (spans, entries), head, .. } = self[stage].feeds[local_rank];
-                spans == 0 || (stage == Stage::Gateway && head.is_some() && entries < few)
+                let (inbox, feed) = feed_of(context, stage, local_rank);
+                self[inbox].feeds.get(feed).is_none_or(
+                    |&Feed { unreturned: (spans, entries), head, .. }| {
+                        spans == 0 || (stage == Stage::Gateway && head.is_some() && entries < few)
+                    },
+                )
             };
             if will_go_on && Stage::ALL.into_iter().all(can_wait) {
                 self[Stage::Gateway].has_read = true;
                 continue;
             }
-            let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
-                if feeds[local_rank].has_ended(context) {
-                    0
-                } else {
-                    std::mem::take(&mut feeds[local_rank].unreturned).0
-                }
+            let spans = Stage::ALL.map(|stage| {
+                let (inbox, feed) = feed_of(context, stage, local_rank);
+                let feed = self[inbox].feeds.get_mut(feed).filter(|feed| !feed.has_ended(context));
+                feed.map_or(0, |feed| std::mem::take(&mut feed.unreturned).0)
             });
             if spans.iter().any(|&spans| spans > 0) {
                 outbox.tell(source, &Message::Return(spans));

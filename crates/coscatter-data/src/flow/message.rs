@@ -52,6 +52,8 @@ pub(crate) enum Message {
     /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
     Requests(Grant),
     Gather,
+    /// As [`Message::Data`], with [`Bundle`]s in its records.
+    Bundles(Grant),
 }
 
 /// The part of a rank that reads a span.
@@ -61,10 +63,61 @@ pub(crate) enum Stage {
     Relay,
     Gateway,
     Merger,
+    /// Only in a round that is partitioned twice: the aggregator for a zone's bundles, and the merger for what a far end has made of them.
+    Bundles,
+    Unbundled,
 }
 
 impl Stage {
-    pub const ALL: [Stage; 3] = [Stage::Relay, Stage::Gateway, Stage::Merger];
+    pub const ALL: [Stage; 5] =
+        [Stage::Relay, Stage::Gateway, Stage::Merger, Stage::Bundles, Stage::Unbundled];
+    /// So many of those are in every round.
+    pub const USUAL: usize = 3;
+}
+
+pub(crate) const BUNDLE_WRITES: usize = 29;
+
+/// Writes to one zone, in the room of 32 entries. Each has 16 bits for its slot, 8 for its tile's place in the zone, and its word.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Bundle {
+    writes: [[u8; 11]; BUNDLE_WRITES],
+    pub count: u8,
+}
+
+impl Bundle {
+    pub const ENTRIES: usize = size_of::<Bundle>() / size_of::<Entry>();
+
+    /// Those of a record.
+    pub fn all_in(data: &[u8]) -> Result<&[Bundle], Malformed> {
+        bytemuck::try_cast_slice(data).map_err(|_| Malformed("bundles end in the middle of one"))
+    }
+
+    /// Sets write `nth` to the low 24 bits of `place`, and `word`.
+    ///
+    /// # Safety
+    /// `bundle` can be written, and `nth` is less than [`BUNDLE_WRITES`].
+    #[inline(always)]
+    pub unsafe fn write(bundle: *mut Bundle, nth: usize, place: u32, word: u64) {
+        // SAFETY: both lie within that write.
+        unsafe {
+            let write = bundle.cast::<[u8; 11]>().add(nth).cast::<u8>();
+            write.cast::<u32>().write_unaligned(place.to_le());
+            write.add(3).cast::<u64>().write_unaligned(word);
+        }
+    }
+
+    /// Its writes from `first` on: the place, with 8 bits of no meaning above it, and the word.
+    #[inline(always)]
+    pub fn writes(&self, first: usize) -> impl ExactSizeIterator<Item = (u32, u64)> {
+        let end = usize::from(self.count).min(BUNDLE_WRITES);
+        self.writes[first.min(end)..end].iter().map(|write| {
+            (
+                u32::from_le(bytemuck::pod_read_unaligned(&write[..4])),
+                bytemuck::pod_read_unaligned(&write[3..]),
+            )
+        })
+    }
 }
 
 /// What a reader must know of a list of spans.
@@ -191,8 +244,8 @@ pub(crate) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
 
 /// Whether a message, without its address, carries entries.
 pub fn has_entries(bytes: &Bytes) -> bool {
-    use Message::{Data, Forwarded, Gather, Relay, Requests};
-    matches!(Message::read(bytes), Ok((Data(_) | Forwarded | Relay | Requests(_) | Gather, data)) if !data.is_empty())
+    use Message::{Bundles, Data, Forwarded, Gather, Relay, Requests};
+    matches!(Message::read(bytes), Ok((Bundles(_) | Data(_) | Forwarded | Relay | Requests(_) | Gather, data)) if !data.is_empty())
 }
 
 #[cfg(test)]

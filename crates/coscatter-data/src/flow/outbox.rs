@@ -34,6 +34,7 @@ pub(crate) enum Kind {
     Relay,
     Forwarded,
     Data,
+    Bundles,
     /// A gather's: the records that others wait for, requests, and answers. Those go last, or requests would be late.
     Prompt,
     Requests,
@@ -42,7 +43,7 @@ pub(crate) enum Kind {
 
 impl Kind {
     fn needs_credit(self) -> bool {
-        matches!(self, Kind::Data | Kind::Requests)
+        matches!(self, Kind::Data | Kind::Bundles | Kind::Requests)
     }
 
     fn message(self) -> Message {
@@ -51,6 +52,7 @@ impl Kind {
             Kind::Relay => Message::Relay,
             Kind::Forwarded => Message::Forwarded,
             Kind::Data => Message::Data(Grant::default()),
+            Kind::Bundles => Message::Bundles(Grant::default()),
             Kind::Requests => Message::Requests(Grant::default()),
             Kind::Prompt | Kind::Answers => Message::Gather,
         }
@@ -61,7 +63,7 @@ impl Kind {
         match self {
             Kind::Results | Kind::Prompt => RESULTS,
             Kind::Forwarded => FORWARDED,
-            Kind::Relay | Kind::Data | Kind::Requests => ENTRIES,
+            Kind::Relay | Kind::Data | Kind::Bundles | Kind::Requests => ENTRIES,
             Kind::Answers => ANSWERS,
         }
     }
@@ -346,7 +348,9 @@ impl Outbox {
 
     pub fn take_credit(&mut self, from: Rank, grant: Grant) {
         self.credit.regain(from, grant);
-        [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
+        [Kind::Data, Kind::Bundles, Kind::Requests]
+            .into_iter()
+            .for_each(|kind| self.offer_if_long((from, kind)));
     }
 
     /// Offers a stream, unless its only message is waiting for more.

@@ -3,6 +3,7 @@
 use super::exponents::Exponents;
 use super::summary::Summary;
 use super::weights::Weights;
+use super::zones::Bundling;
 use super::{adaptive, dealt};
 use coscatter_base::{HotRange, JobConfig, Layout, LinkSpeed, Malformed, Policy, Rank, Topology};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ pub struct Plan {
     pub exponents: Exponents,
     /// The most that any rank holds in tables of its own writes. That comes out of a merger's room.
     pub own_bytes: u64,
+    /// What the sources say to partitioning twice.
+    pub bundling: Bundling,
     /// Those by which the merging was shared out.
     pub weights: Weights,
     /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
@@ -105,6 +108,7 @@ impl Plan {
         Plan {
             exponents: now.exponents,
             own_bytes: now.own_bytes,
+            bundling: now.bundling,
             fan_in: now.fan_in,
             link: now.link,
             uses: self.uses + 1,

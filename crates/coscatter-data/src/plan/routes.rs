@@ -11,7 +11,7 @@ use std::ops::Range;
 /// The smallest table of accumulators.
 pub const FEWEST_SLOTS: u64 = 64;
 /// The part of a merger's share that the unmerged entries of one bucket may add to it.
-const SPARE_SHARE: f64 = 0.15;
+pub const SPARE_SHARE: f64 = 0.15;
 
 /// Consecutive values of one tile that one rank merges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -205,12 +205,17 @@ impl Routes {
     /// The plan has balanced merged entries. As they are, those of a block that it relieves would overload their mergers.
     /// So would those of a few hot cells, which it has left with their owner.
     pub fn overloading_entries(&self, bucket: &Bucket, hosts: usize) -> Option<usize> {
-        if !self.moves_from(bucket.owner).is_empty() {
+        if self.relieves(bucket.owner) {
             return Some(0);
         }
         let layout = self.tiling.layout();
         let part = bucket.width as f64 / (layout.largest_block() as f64 * f64::from(layout.components()));
         Some((self.share? / hosts as f64 * (part + SPARE_SHARE)) as usize)
+    }
+
+    /// Whether others merge any part of `owner`'s block.
+    pub fn relieves(&self, owner: Rank) -> bool {
+        !self.moves_from(owner).is_empty()
     }
 
     fn moves_from(&self, owner: Rank) -> &[Move] {

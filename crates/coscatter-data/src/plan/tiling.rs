@@ -94,6 +94,11 @@ impl Tiling {
         self.depth * self.ranks()
     }
 
+    /// The tiles of all sweeps.
+    pub fn tiles(&self) -> u64 {
+        self.tiles_a_sweep() * u64::from(self.sweeps())
+    }
+
     fn ranks(&self) -> u64 {
         self.layout.ranks() as u64
     }

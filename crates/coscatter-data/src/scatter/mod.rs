@@ -34,7 +34,7 @@ use crate::flow::pattern_version::PatternVersion;
 use crate::flow::tally::{Counts, Level, Tally};
 use crate::pattern::{self, Pattern, PatternUse};
 use crate::plan::Plan;
-use crate::source::{Source, SourceReport};
+use crate::source::{Source, SourceReport, Unbundler, zoning};
 use crate::workspace::Workspace;
 use aggregator::Aggregator;
 use bytes::Bytes;
@@ -81,6 +81,7 @@ struct Routed {
     inboxes: Inboxes,
     aggregator: Aggregator,
     forwarder: Forwarder,
+    unbundler: Unbundler,
     merger: Merger,
     tally: Tally,
     outbox: Outbox,
@@ -99,8 +100,8 @@ impl Routed {
         (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
         outbox.stats.hot_ranges = context.routes.moved_from(context.me());
         let (inboxes, tally) = (Inboxes::new(context), Tally::new(context));
-        let (aggregator, forwarder, merger) = Default::default();
-        Routed { inboxes, aggregator, forwarder, merger, tally, outbox, topic }
+        let (aggregator, forwarder, unbundler, merger) = Default::default();
+        Routed { inboxes, aggregator, forwarder, unbundler, merger, tally, outbox, topic }
     }
 }
 
@@ -177,6 +178,7 @@ impl Exchange {
             self.visit.as_mut().map(|it| it.follow(plan, &mut self.routed.outbox.dictionary)).transpose()?;
         let plan = recalled.as_ref().unwrap_or(plan);
         self.context.follow(plan)?;
+        zoning::shape(&self.context).inspect(|&shape| self.context.draw_zones(plan, shape));
         plan.fan_in.inspect(|&fan_in| self.source.adopt_neighbours(fan_in));
         if !self.context.routes.is_direct() {
             if self.routed.merger.has_finished_any() {
@@ -232,11 +234,22 @@ impl Exchange {
         (from, pool): (Rank, Option<Arc<Region>>),
         bytes: &Bytes,
     ) -> Result<(), ExchangeError> {
-        let (context, Routed { inboxes, forwarder, merger, tally, outbox, .. }) =
+        let (context, Routed { inboxes, forwarder, unbundler, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
         match (Message::read(bytes)?, context.is_near(from)) {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
-            ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
+            ((Message::Return(mut counts), _), true) => {
+                unbundler.take_back(
+                    (context, outbox),
+                    from,
+                    std::mem::take(&mut counts[Stage::Unbundled as usize]),
+                )?;
+                self.source.take_back((context, outbox), from, counts)?
+            }
+            ((Message::Bundles(grant), data), false) => {
+                outbox.take_credit(from, grant);
+                unbundler.received(context, (tally, outbox), from, data)?
+            }
             ((Message::Data(grant), data), false) => {
                 outbox.take_credit(from, grant);
                 let own = forwarder.deliver((context, outbox), (Some(from), data))?;
@@ -273,19 +286,28 @@ impl Exchange {
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
         let conditions = conditions.under(self.context.link);
+        if let Some(zones) = &self.context.zones
+            && self.routed.unbundler.open((&self.context, zones), &workspace.pool, &mut workspace.source)
+        {
+            self.source.take_zones((&self.context, zones), &workspace.pool, &workspace.source)?;
+            self.routed.inboxes.await_far_ends(&self.context);
+        }
         workspace.messages.prefault();
         self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
         workspace.accumulators.shed(&self.context);
         workspace.accumulators.prefault(&self.context)?;
-        let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
+        let (accumulators, Routed { unbundler, tally, outbox, .. }) =
+            (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
+        // What has just come is still in the cache.
+        let mut worked = unbundler.work(&self.context, tally, outbox)?;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
-        let mut worked = tally.work(&self.context, outbox, (self.source.is_early, conditions.can_report))?;
+        worked |= tally.work(&self.context, outbox, (self.source.is_early, conditions.can_report))?;
         self.read_own_messages()?;
 
-        let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
+        let (context, Routed { inboxes, aggregator, forwarder, unbundler, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
         has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
         worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
@@ -320,6 +342,7 @@ impl Exchange {
             let stages = self.source.bytes()
                 + aggregator.bytes()
                 + forwarder.bytes()
+                + unbundler.bytes()
                 + merger.bytes()
                 + accumulators.bytes();
             let held =
@@ -373,7 +396,8 @@ impl Exchange {
 
     /// Whether some merger lacks entries that must pass through this rank. It cannot have voted then.
     pub fn is_awaited(&self) -> bool {
-        self.routed.aggregator.is_awaited(&self.routed.inboxes) || self.routed.forwarder.bytes() > 0
+        let Routed { inboxes, aggregator, forwarder, unbundler, .. } = &self.routed;
+        aggregator.is_awaited(inboxes) || forwarder.bytes() > 0 || unbundler.is_awaited()
     }
 
     /// The ranks whose room is being waited for.
@@ -384,6 +408,7 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
+        self.routed.unbundler.end(&mut workspace.source);
         workspace.accumulators.run = self.routed.merger.run;
         workspace.accumulators.end_round(&self.context);
         workspace.messages.end_round(self.context.stocked_payload_bytes());

@@ -36,9 +36,21 @@ impl Lender {
         &mut self,
         (context, outbox): (&Context, &mut Outbox),
         local_rank: usize,
-        (lists, until, served): ([Vec<Span>; Stage::ALL.len()], u32, Served),
+        (lists, until, served): ([Vec<Span>; Stage::USUAL], u32, Served),
     ) {
-        self.send(context, outbox, local_rank, lists.map(|spans| Some((spans.into(), until, served))));
+        let mut lots = lists.into_iter().map(|spans| (spans.into(), until, served));
+        self.send(context, outbox, local_rank, std::array::from_fn(|_| lots.next()));
+    }
+
+    /// The same for one stage.
+    pub fn lend_to(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        (local_rank, stage): (usize, Stage),
+        (spans, until): (Vec<Span>, u32),
+    ) {
+        let mut lot = Some((spans.into(), until, Served::default()));
+        self.send(context, outbox, local_rank, Stage::ALL.map(|it| lot.take_if(|_| it == stage)));
     }
 
     /// The reader in `local_rank` has read so many more spans for each stage. The `pool` gets their entries back, if it wants them.
@@ -71,7 +83,8 @@ impl Lender {
         local_rank: usize,
         mut new: [Option<Unsent>; Stage::ALL.len()],
     ) {
-        let bytes = context.settings.job_config.handoff_bytes() / (Stage::ALL.len() * self.0.len());
+        let stages = if context.zones.is_some() { Stage::ALL.len() } else { Stage::USUAL };
+        let bytes = context.settings.job_config.handoff_bytes() / (stages * self.0.len());
         let window =
             if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
         loop {
@@ -80,7 +93,7 @@ impl Lender {
                 let Some((spans, until, served)) = queue.unsent.front_mut().or(new.as_mut()) else {
                     continue;
                 };
-                let count = spans.len().min(window - queue.sent.len()).min(MOST_SPANS);
+                let count = spans.len().min(window.saturating_sub(queue.sent.len())).min(MOST_SPANS);
                 // Waiting for half of the window keeps the lists long.
                 if count < spans.len().min(window / 2).min(MOST_SPANS) {
                     continue;

@@ -6,6 +6,7 @@
 //! Invariant: every entry that is handed over for another host has been counted, under the same routes.
 
 mod buckets;
+mod bundler;
 mod checksum;
 mod early;
 mod filter;
@@ -29,14 +30,17 @@ mod stager;
 mod stripes;
 #[cfg(test)]
 mod tests;
+mod unbundler;
 mod words;
 #[cfg(target_arch = "x86_64")]
 mod x86;
+pub(crate) mod zoning;
 
 pub(crate) use input::MOST_COMPONENTS;
 pub(crate) use order::Order;
 pub(crate) use passes::Staged;
 pub(crate) use stager::Stager;
+pub(crate) use unbundler::Unbundler;
 
 use super::flow::accumulators::Accumulators;
 use super::flow::context::{Context, QUANTUM};
@@ -48,8 +52,9 @@ use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
 use super::flow::tally::{Step, Tally, is_wide};
 use crate::combine::Accumulator;
-use crate::plan::{Bucket, Exponents, Sample, Sampler};
+use crate::plan::{Bucket, Bundling, Exponents, Sample, Sampler, Zones};
 use buckets::Cutter;
+use bundler::Bundler;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
 use coscatter_os::Region;
 use early::Neighbourhood;
@@ -59,11 +64,14 @@ use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
 use partitioner::Partitioner;
 use passes::{Passes, Supply};
-use pool::{Pool, SPANS_AHEAD};
+use pool::{Part, Pool, SPANS_AHEAD};
 use radix::Buffer;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use stripes::Claims;
+
+/// An input of less than one part in so many of the pool is partitioned by tile at once, without waiting for a plan with zones.
+const LEAST_BUNDLED_RATIO: usize = 16;
 
 /// What the first pass found out.
 #[derive(Default)]
@@ -74,6 +82,8 @@ pub struct SourceReport {
     pub exponents: Exponents,
     /// What it holds in tables of its own writes.
     pub own_bytes: u64,
+    /// What it says to partitioning twice.
+    pub bundling: Bundling,
     /// It has not set off early, and waits for a plan.
     pub needs_plan: bool,
     /// The hosts that the rank writes to, if it knows that they are few.
@@ -87,7 +97,9 @@ pub struct SourceReport {
 pub(crate) struct Kept {
     buffers: Vec<Buffer>,
     leftovers: Leftovers,
-    claims: Claims,
+    unbundler_buffers: Vec<Buffer>,
+    /// By [`Part`].
+    claims: [Claims; 3],
     cutter: Cutter,
     neighbourhood: Neighbourhood,
     link_is_slow: bool,
@@ -130,6 +142,9 @@ pub(crate) struct Source {
     /// If most of an array's or a callback's writes are its own.
     reader: Option<Box<Reader>>,
     partitioner: Partitioner,
+    bundling: Bundling,
+    /// It takes the partitioner's place if the plan has zones.
+    bundler: Option<Box<Bundler>>,
     pool: Pool,
     cutter: Cutter,
     lender: Lender,
@@ -177,8 +192,19 @@ impl Source {
             drop((reader, picked));
             return Source::new(context, (round, input, may_start_early), pattern, (region, kept));
         };
-        let (is_sampled, pool_entries) =
-            (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(pool_bytes - ceded_bytes));
+        let has_half_to_spare = pool_bytes - ceded_bytes == job_config.staging_bytes() && !*link_is_slow;
+        let (bundling, part) =
+            match has_half_to_spare && !is_chunked && pattern.is_none() && zoning::shape(context).is_some() {
+                false => (Bundling::Refused, Part::Whole),
+                true if values < Pool::capacity(pool_bytes) / LEAST_BUNDLED_RATIO => {
+                    (Bundling::Allowed, Part::Front)
+                }
+                true => (Bundling::Wanted, Part::Whole),
+            };
+        let (is_sampled, pool_entries) = (
+            pattern.is_none() && (!is_early || is_chunked),
+            Pool::capacity(part.of(pool_bytes - ceded_bytes).len()),
+        );
         let supply = match (input.is_read_once(), is_chunked) {
             (true, _) => Supply::Once,
             (false, true) => Supply::OnDemand,
@@ -187,7 +213,8 @@ impl Source {
         let (partitioner, page_entries) =
             Partitioner::new(context, (values, supply), pattern, pool_entries, buffers);
         // For an only pass, reading the indices twice costs more than the plan's wait.
-        let is_scanned = !is_chunked && partitioner.passes().is_some_and(Passes::exceeds_pool);
+        let exceeds_pool = !is_chunked && partitioner.passes().is_some_and(Passes::exceeds_pool);
+        let is_scanned = exceeds_pool || bundling == Bundling::Wanted;
         let (is_early, is_sampled) = (is_early && !is_scanned, is_sampled || is_scanned);
         let mut exponents = scan::glance(input.writes().values);
         reader.iter().for_each(|reader| exponents.add_all(&reader.extremes()));
@@ -211,10 +238,12 @@ impl Source {
             ceded_bytes,
             reader,
             partitioner,
+            bundling,
+            bundler: None,
             pool: Pool::new(
-                (region, pool_bytes),
+                (region, pool_bytes, part),
                 (page_entries, values),
-                (claims.clone(), context.neighbours().len()),
+                (claims[part as usize].clone(), context.neighbours().len()),
             ),
             cutter: std::mem::take(cutter),
             lender: Lender::new(context),
@@ -246,6 +275,9 @@ impl Source {
             }
             return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
         }
+        if self.bundling == Bundling::Wanted && !context.is_planned {
+            return Ok(false);
+        }
         self.pool.prefault();
         self.link_is_slow = !outbox.link.is_fast && context.topology().hosts() > 1;
         let mut worked = false;
@@ -253,7 +285,7 @@ impl Source {
             let staged;
             // A link that has not been tried passes for fast, which must not make the whole input stream.
             let streams = if self.has_handed_over { outbox.link.is_fast } else { link_is_fast };
-            (worked, staged) = self.stage((context, streams), outbox, accumulators)?;
+            (worked, staged) = self.stage((context, streams), (outbox, tally), accumulators)?;
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps()
@@ -298,13 +330,17 @@ impl Source {
     fn stage(
         &mut self,
         link @ (context, _): (&Context, bool),
-        outbox: &mut Outbox,
+        (outbox, tally): (&mut Outbox, &mut Tally),
         accumulators: &mut Accumulators,
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         let Some(input) = self.input.as_deref_mut().filter(|_| self.rest.is_none()) else {
             let rest = self.rest.take_if(|_| self.own.reserve_page(context, &mut self.pool));
             return Ok((rest.is_some(), rest));
         };
+        if let (Some(bundler), Some(zones)) = (&mut self.bundler, &context.zones) {
+            let tools = &mut bundler::Tools { pool: &mut self.pool, lender: &mut self.lender, outbox, tally };
+            return bundler.work((context, zones), &input.writes(), tools);
+        }
         let mut observer = Some(&mut self.observer).filter(|it| !self.has_found || it.sampler.is_some());
         let (pool, stats) = (&mut self.pool, &mut outbox.stats);
         match (&mut self.partitioner, &mut self.reader) {
@@ -334,6 +370,28 @@ impl Source {
                 (pool, stats),
             ),
         }
+    }
+
+    /// The plan has zones. If it has waited for that, it takes them, and leaves the back of its pool.
+    pub fn take_zones(
+        &mut self,
+        (context, zones): (&Context, &Zones),
+        region: &Arc<Region>,
+        kept: &Kept,
+    ) -> Result<(), Malformed> {
+        let passes = match (self.bundling, self.partitioner.passes()) {
+            (Bundling::Wanted, Some(passes)) => passes,
+            (Bundling::Allowed, _) => return Ok(()),
+            _ => return Err(Malformed("a plan with zones that this rank has refused")),
+        };
+        self.pool = Pool::new(
+            (region.clone(), context.settings.job_config.staging_bytes(), Part::Front),
+            (zoning::page_entries(context, zones.all.len() + zones.shape.width), passes.written),
+            (kept.claims[Part::Front as usize].clone(), context.neighbours().len()),
+        );
+        let (scanned, buffers) = (passes.scanned, self.partitioner.swap_buffers(Vec::new()));
+        self.bundler = Some(Box::new(Bundler::new(context, zones, scanned, buffers)));
+        Ok(())
     }
 
     /// Whether it has, or will have, tables that the merger must adopt before it adds anything.
@@ -379,6 +437,7 @@ impl Source {
                 sample,
                 exponents,
                 own_bytes: self.own.bytes() as u64,
+                bundling: self.bundling,
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 pattern_version: PatternVersion::Mixed,
@@ -493,7 +552,7 @@ impl Source {
     fn hand_over(&mut self, context: &Context, outbox: &mut Outbox, lot: &Lot) {
         let mut buckets = Vec::from_iter(lot.routed.chunk_by(|a, b| a.0.position == b.0.position));
         buckets.sort_by_cached_key(|spans| Turn::of(context, spans[0].0.position, spans[0].1));
-        let mut lists = vec![Stage::ALL.map(|_| Vec::new()); context.neighbours().len()];
+        let mut lists = vec![[const { Vec::new() }; Stage::USUAL]; context.neighbours().len()];
         for spans in buckets {
             let merger = spans[0].1;
             let thin = lot.thin.as_ref().and_then(|thin| thin[context.topology().host(merger).index()]);
@@ -545,10 +604,12 @@ impl Source {
     }
 
     pub fn end(mut self, kept: &mut Kept) {
-        (kept.buffers, kept.neighbourhood) = (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
+        let buffers =
+            self.bundler.map_or_else(|| self.partitioner.swap_buffers(Vec::new()), |it| it.into_buffers());
+        (kept.buffers, kept.neighbourhood, kept.cutter) = (buffers, self.neighbourhood, self.cutter);
         self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
         (kept.link_is_slow, kept.forecast) = (self.link_is_slow, self.forecast);
-        (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
+        self.pool.keep_claims(&mut kept.claims);
     }
 }
 

@@ -249,7 +249,11 @@ fn every_value_reaches_its_place_whether_pages_have_runs_or_not_and_however_few_
     ] {
         let bytes = (PAGES + free_pages) * PAGE * size_of::<Entry>();
         let region = std::sync::Arc::new(Region::anonymous(bytes).unwrap());
-        let mut pool = Pool::new((region, bytes), (PAGE, values), (Default::default(), 1));
+        let mut pool = Pool::new(
+            (region, bytes, crate::source::pool::Part::Whole),
+            (PAGE, values),
+            (Default::default(), 1),
+        );
         let (mut output, mut written) =
             (Output::new(&job_config, Vec::new(), [values, values, 4]), vec![0u32; values]);
         let (pages, mut expected) =

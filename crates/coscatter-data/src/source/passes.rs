@@ -16,7 +16,7 @@
 use super::checksum::Checksum;
 use super::input::{Batch, Observer, Onlookers};
 use super::pool::Pool;
-use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
+use super::radix::{self, BUFFER_ENTRIES, Buffer, MOST_PAGE_ENTRIES, PARTITION_BYTES, Radix};
 use super::refiner::{self, Refiner};
 use super::rotation::{self, Rotation};
 use super::scan;
@@ -35,8 +35,6 @@ const MOST_POOLS: usize = 6;
 const FIRST_WINDOWS_A_WINDOW: u32 = 4;
 /// The partitions of a rotation that lie outside its window have no buffer and no pages, so it can span so many of the widest.
 const UNBUFFERED_WIDTHS: u32 = 4;
-/// Longer pages would only waste more of the last of each partition.
-const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
 pub(super) const SPAN_BYTES: usize = 200;
 /// The buffers of more coarse partitions would leave the cache.
@@ -114,7 +112,7 @@ impl Passes {
         buffers: &mut Vec<Buffer>,
     ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.job_config.partition_bytes());
-        let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
+        let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles());
         let mut partitions = (table_bytes / PARTITION_BYTES).min(radix::MOST_PARTITIONS);
         let mut widest = (partitions as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
         let mut capacity = (PASS_SHARE * pool_entries as f64) as usize;

@@ -6,8 +6,9 @@
 use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::flow::message::{Extent, Span};
-use coscatter_os::{Region, cpu};
+use coscatter_os::{HUGE_PAGE_BYTES, Region, cpu};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
@@ -17,6 +18,27 @@ const MOST_ENTRIES: usize = u32::MAX as usize / 2;
 const LEAF_PAGES: usize = 1024;
 /// A page's account has left the cache whenever it is needed, so it is fetched so many spans earlier.
 pub(super) const SPANS_AHEAD: usize = 16;
+
+/// What a pool has of a rank's pages. In a round that may be partitioned twice, the back is for other hosts' writes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Part {
+    Whole,
+    Front,
+    Back,
+}
+
+impl Part {
+    /// Its place among so many bytes.
+    pub fn of(self, bytes: usize) -> Range<usize> {
+        let bytes = bytes.min(MOST_ENTRIES * size_of::<Entry>());
+        let middle = bytes / 2 - if bytes >= 8 * HUGE_PAGE_BYTES { bytes / 2 % HUGE_PAGE_BYTES } else { 0 };
+        match self {
+            Part::Whole => 0..bytes,
+            Part::Front => 0..middle,
+            Part::Back => middle..bytes,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Page {
@@ -51,11 +73,14 @@ impl Leaf {
 
 pub(super) struct Pool {
     region: Arc<Region>,
+    part: Part,
     shift: u32,
     /// A table of two levels, so that a small round pays only for the pages that it uses, however far apart they lie.
     pages: Vec<Leaf>,
     stripes: Stripes,
+    /// How many pages it has, and the entry at which they end.
     most_pages: usize,
+    end: usize,
     used_pages: usize,
     /// The last reader for whom there was no page.
     starved: usize,
@@ -79,30 +104,51 @@ impl Pool {
         Ok(ceded)
     }
 
-    /// Takes over the first `pool_bytes` of the region, as far as they are usable. No earlier round can commit any more, so nobody needs what it held.
+    /// Takes over a `part` of the first `pool_bytes` of the region, as far as they are usable. No earlier round can commit any more, so nobody needs what it held.
     ///
     /// The `readers` are the claims of the last round, and the number of local ranks.
     pub fn new(
-        (region, pool_bytes): (Arc<Region>, usize),
+        (region, pool_bytes, part): (Arc<Region>, usize, Part),
         (page_entries, input_entries): (usize, usize),
         readers: (Claims, usize),
     ) -> Pool {
         assert!(page_entries.is_power_of_two() && pool_bytes <= region.bytes());
-        let (shift, most_pages) =
-            (page_entries.ilog2(), Pool::capacity(pool_bytes.min(region.usable_bytes())) / page_entries);
+        let (shift, place) = (page_entries.ilog2(), part.of(pool_bytes));
+        let usable = place.start..place.end.min(region.usable_bytes());
+        let (most_pages, end) = (Pool::capacity(usable.len()) / page_entries, Pool::capacity(usable.end));
         let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
-        let pool_bytes = pool_bytes.min(bytes(MOST_ENTRIES));
         let stripes = Stripes::new(
             readers,
-            [pool_bytes, region.usable_bytes(), bytes(page_entries), bytes(input_entries)],
+            [place.start, place.len(), usable.len(), bytes(page_entries), bytes(input_entries)],
         );
         let pages = Vec::new();
-        Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
+        Pool {
+            region,
+            part,
+            shift,
+            pages,
+            stripes,
+            most_pages,
+            end,
+            used_pages: 0,
+            starved: 0,
+            lent_extents: 0,
+        }
     }
 
     /// Who has which stripe, for the next round.
     pub fn into_claims(self) -> Claims {
         self.stripes.claims
+    }
+
+    /// The same, in its place among those of all parts.
+    pub fn keep_claims(self, by_part: &mut [Claims; 3]) {
+        by_part[self.part as usize] = self.stripes.claims;
+    }
+
+    /// What its pages have room for.
+    pub fn entries_in_all(&self) -> usize {
+        self.most_pages << self.shift
     }
 
     /// Touches one stripe's worth of the pages that a later round like this one may need.
@@ -260,7 +306,7 @@ impl Pool {
     /// Entries that the source holds.
     #[inline(always)]
     pub fn entries(&mut self, Extent { start, len }: Extent) -> &mut [Entry] {
-        assert!(start as usize + len as usize <= self.most_pages << self.shift);
+        assert!(start as usize + len as usize <= self.end);
         // SAFETY: the range lies in the region, which is writable and outlives the borrow, and any bytes are entries.
         // One pool at a time has the region, and readers look only at what is lent.
         unsafe {

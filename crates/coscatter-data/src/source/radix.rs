@@ -6,6 +6,8 @@
 //! Where tiles outnumber the buffers, partitions are *coarse*: each has several tiles of one sweep, and a write takes a
 //! second entry there, for its position. The `refiner` sorts them by tile.
 
+mod bundles;
+
 use super::pool::Pool;
 use crate::combine::Entry;
 use crate::flow::message::{Extent, Span};
@@ -19,7 +21,9 @@ pub(super) const BUFFER_ENTRIES: usize = 32;
 /// More buffers than these would gain nothing, whatever the budget.
 pub(super) const MOST_PARTITIONS: usize = 1 << 20;
 /// So many buffers stay in the second-level cache.
-const MOST_CACHED_BUFFERS: usize = 1024;
+pub(super) const MOST_CACHED_BUFFERS: usize = 1024;
+/// Longer pages would only waste more of the last of each partition.
+pub(super) const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a partition takes beside its pages.
 pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>() + size_of::<Chain>();
 
@@ -129,8 +133,16 @@ impl Radix {
                     // SAFETY: that has just been checked.
                     _ if !self.is_buffered => unsafe { self.scatter_to_pages(pool, positions, words) },
                     true => self.append(simd, pool, positions, words),
-                    // SAFETY: likewise.
-                    false => unsafe { self.scatter(simd, pool, positions, words) },
+                    false => {
+                        let (shift, first_tile) = (self.shift & 31, self.first_tile as usize);
+                        let entries = positions.iter().zip(words).map(|(&position, &word)| {
+                            let (tile, slot) =
+                                (position.into() >> shift, position.into() & ((1 << shift) - 1));
+                            (tile as usize - first_tile, Entry { slot: slot as u16, word })
+                        });
+                        // SAFETY: likewise.
+                        unsafe { self.scatter(simd, pool, entries) }
+                    }
                 }
             },
         )
@@ -181,40 +193,34 @@ impl Radix {
         taken
     }
 
-    /// [`put`](Self::put) for any entries.
+    /// [`put`](Self::put) for any entries, each with its partition.
     ///
     /// # Safety
-    /// The positions lie in the window.
+    /// There are such partitions, and they have buffers.
     #[inline(always)]
-    unsafe fn scatter<L: Lane>(
+    unsafe fn scatter(
         &mut self,
         simd: Simd,
         pool: &mut Pool,
-        positions: &[L],
-        words: &[u64],
+        entries: impl ExactSizeIterator<Item = (usize, Entry)>,
     ) -> usize {
-        let (shift, words, first_tile) =
-            (self.shift & 31, &words[..positions.len()], self.first_tile as usize);
-        let cursors = self.cursors.as_mut_ptr().wrapping_sub(first_tile);
-        let (buffers, mask) = (self.buffers.as_mut_ptr().wrapping_sub(first_tile), (1 << shift) - 1);
-        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
-            let (tile, slot) = ((position.into() >> shift) as usize, (position.into() & mask) as u16);
-            // SAFETY: each tile of the window has a cursor and a buffer.
+        let (cursors, buffers, count) = (self.cursors.as_mut_ptr(), self.buffers.as_mut_ptr(), entries.len());
+        for (at, (partition, entry)) in entries.enumerate() {
+            // SAFETY: the caller vouches for the cursor and the buffer.
             let place = unsafe {
-                let cursor = cursors.wrapping_add(tile);
+                let cursor = cursors.add(partition);
                 let place = cursor.replace(*cursor + 1) as usize % BUFFER_ENTRIES;
-                let buffer = buffers.wrapping_add(tile);
-                buffer.cast::<Entry>().add(place).write(Entry { slot, word });
+                buffers.add(partition).cast::<Entry>().add(place).write(entry);
                 place
             };
             if place == BUFFER_ENTRIES - 1 {
                 std::hint::cold_path();
-                if !self.flush(simd, pool, tile - first_tile) {
+                if !self.flush(simd, pool, partition) {
                     return at;
                 }
             }
         }
-        positions.len()
+        count
     }
 
     /// [`put`](Self::put) without buffers. Each entry fetches the line after its own.

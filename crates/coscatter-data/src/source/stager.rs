@@ -9,7 +9,7 @@ use super::input::{self, Observer};
 use super::order::Order;
 use super::output::{self, Output};
 use super::passes::{Staged, Supply};
-use super::pool::Pool;
+use super::pool::{Part, Pool};
 use super::sieve::Sieve;
 use super::{Kept, Partitioner, SourceReport};
 use crate::combine::{Entry, Ranks};
@@ -83,7 +83,11 @@ impl Stager {
             partitioner,
             has_read_all: false,
             output: Output::default(),
-            pool: Pool::new((region, pool_bytes), (page_entries, values), (kept.gather_claims.clone(), 1)),
+            pool: Pool::new(
+                (region, pool_bytes, Part::Whole),
+                (page_entries, values),
+                (kept.gather_claims.clone(), 1),
+            ),
             value_bytes: context.unit_bytes(),
         }
     }

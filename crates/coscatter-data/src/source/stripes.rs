@@ -52,6 +52,8 @@ pub(super) struct Stripes {
     arenas: Vec<Arena>,
     /// By stripe: whether this round has used it.
     is_open: Vec<bool>,
+    /// Where its pages begin in the region, and what they take.
+    base_bytes: usize,
     pool_bytes: usize,
     stripe_bytes: usize,
     page_bytes: usize,
@@ -68,7 +70,7 @@ pub(super) struct Stripes {
 impl Stripes {
     pub fn new(
         (claims, local_ranks): (Claims, usize),
-        [pool_bytes, usable_bytes, page_bytes, input_bytes]: [usize; 4],
+        [base_bytes, pool_bytes, usable_bytes, page_bytes, input_bytes]: [usize; 5],
     ) -> Stripes {
         let shape = (local_ranks, pool_bytes);
         let mut claims = if claims.shape == shape { claims } else { Claims { shape, ..Claims::default() } };
@@ -93,6 +95,7 @@ impl Stripes {
             steady_bytes,
             arenas,
             is_open,
+            base_bytes,
             pool_bytes,
             stripe_bytes,
             page_bytes,
@@ -146,7 +149,8 @@ impl Stripes {
             (stripe * self.stripe_bytes, self.pool_bytes.min((stripe + 1) * self.stripe_bytes));
         // A page across two huge ones would make its reader map both, so it stays unused.
         let overhang = if self.are_huge() { 0 } else { self.page_bytes - 1 };
-        let pages = start.div_ceil(self.page_bytes)..self.pool_bytes.min(end + overhang) / self.page_bytes;
+        let bytes = self.base_bytes + start..self.base_bytes + self.pool_bytes.min(end + overhang);
+        let pages = bytes.start.div_ceil(self.page_bytes)..bytes.end / self.page_bytes;
         self.arenas[local_rank].pages += pages.len();
         self.arenas[local_rank].fresh = pages.start as u32..pages.end as u32;
         self.reach_bytes = self.reach_bytes.max(end);
@@ -161,7 +165,8 @@ impl Stripes {
         stocked.resize(stocked.len().max(stripes), 0);
         let stripe = stocked[..stripes].iter().position(|&bytes| bytes < wanted)?;
         let (start, done) = (stripe * self.stripe_bytes, std::mem::replace(&mut stocked[stripe], wanted));
-        Some(self.pool_bytes.min(start + done)..self.pool_bytes.min(start + wanted))
+        let [start, end] = [done, wanted].map(|bytes| self.base_bytes + self.pool_bytes.min(start + bytes));
+        Some(start..end)
     }
 
     pub fn count(&self) -> usize {
@@ -174,7 +179,7 @@ impl Stripes {
 
     /// How much of the pool's front should be in huge pages, if the pages in use fill at least half of that.
     pub fn huge_bytes(&self, used_bytes: usize) -> Option<usize> {
-        (self.are_huge() && 2 * used_bytes >= self.reach_bytes).then_some(self.reach_bytes)
+        (self.are_huge() && 2 * used_bytes >= self.reach_bytes).then_some(self.base_bytes + self.reach_bytes)
     }
 
     pub fn free(&mut self, page: u32, arena: usize) {

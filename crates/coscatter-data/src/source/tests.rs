@@ -20,7 +20,11 @@ const SWEEPS: std::ops::Range<u32> = 1..4;
 
 fn pool(entries: usize, page_entries: usize) -> Pool {
     Pool::new(
-        (Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()), entries * size_of::<Entry>()),
+        (
+            Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()),
+            entries * size_of::<Entry>(),
+            super::Part::Whole,
+        ),
         (page_entries, entries),
         (Claims::default(), 1),
     )

@@ -87,7 +87,9 @@ impl Aggregator {
         let has_entries = |inbox: &Inbox| inbox.first(u32::MAX).is_some_and(|turn| inbox.count(turn, 1) > 0);
         self.has_failed
             || self.job.is_some()
-            || [Stage::Relay, Stage::Gateway].into_iter().any(|stage| has_entries(&inboxes[stage]))
+            || [Stage::Relay, Stage::Gateway, Stage::Bundles]
+                .into_iter()
+                .any(|stage| has_entries(&inboxes[stage]))
     }
 
     pub fn bytes(&self) -> usize {
@@ -103,11 +105,13 @@ fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((
     // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
     let relayed = &inboxes[Stage::Relay];
     let relayed = relayed.first(u32::MAX).filter(|_| relayed.has_heard_all());
-    relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(|| {
+    let tiles = || {
         let inbox = Some(&inboxes[Stage::Gateway]).filter(|inbox| !inbox.is_empty())?;
         let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
         Some((inbox.first_whole(band_end)?, Stage::Gateway))
-    })
+    };
+    let bundles = || inboxes[Stage::Bundles].first(u32::MAX).map(|turn| ((turn, true), Stage::Bundles));
+    relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(tiles).or_else(bundles)
 }
 
 fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
@@ -119,7 +123,8 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
             let too_many = context.routes.overloading_entries(&bucket, context.topology().hosts());
             too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
         };
-        let is_raw = (outbox.pace() == Pace::Raw && is_light())
+        let is_raw = stage == Stage::Bundles
+            || (outbox.pace() == Pace::Raw && is_light())
             || bucket.is_thin()
             || inboxes[stage].count(turn, fewest) < fewest;
         let header =

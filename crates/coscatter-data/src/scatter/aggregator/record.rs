@@ -6,7 +6,7 @@ use crate::flow::context::{Context, QUANTUM};
 use crate::flow::dictionary::{Name, Tag};
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::{Inbox, Turn};
-use crate::flow::message::{Form, Header, Stage, begin_record};
+use crate::flow::message::{Bundle, Form, Header, Stage, begin_record};
 use crate::flow::outbox::{Kind, Outbox};
 use crate::plan::Tiling;
 use coscatter_base::codec::encode;
@@ -104,19 +104,26 @@ impl Job {
         let turn = self.from.1;
         let room = (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>();
         // A value and its payload take four entries of a thin bucket.
-        let count = inbox.count(turn, room / 4 * 4);
+        let grain = if self.from.0 == Stage::Bundles { Bundle::ENTRIES } else { 4 };
+        let count = inbox.count(turn, room / grain * grain);
         self.header.counted = count as u64;
-        outbox.stats.entries_sent += count as u64 >> (turn.position / Tiling::THIN);
-        outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {
+        let sent = outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {
             begin_record(out, &self.header, count * size_of::<Entry>());
-            let mut left = count;
+            let (mut left, mut sent) = (count, 0);
             while left > 0 {
                 let entries = inbox.take(context, turn, left)?.expect("they have been counted");
-                out.extend_from_slice(bytemuck::cast_slice(entries));
+                let bytes = bytemuck::cast_slice(entries);
+                out.extend_from_slice(bytes);
                 left -= entries.len();
+                sent += match self.from.0 {
+                    Stage::Bundles => Bundle::all_in(bytes)?.iter().map(|it| usize::from(it.count)).sum(),
+                    _ => entries.len(),
+                };
             }
-            Ok(count)
-        })
+            Ok(sent)
+        })?;
+        outbox.stats.entries_sent += sent as u64 >> (turn.position / Tiling::THIN);
+        Ok(count)
     }
 
     /// Sends the entries of one span: the values alone of those that the dictionary has, and the rest as they are.

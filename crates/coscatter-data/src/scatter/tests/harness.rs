@@ -174,7 +174,9 @@ pub struct Running {
 
 fn entry_bytes(message: &Bytes) -> usize {
     match Topic::read(message).and_then(|(_, body)| Message::read(&body)) {
-        Ok((Message::Data(_) | Message::Forwarded | Message::Relay, records)) => records.len(),
+        Ok((Message::Bundles(_) | Message::Data(_) | Message::Forwarded | Message::Relay, records)) => {
+            records.len()
+        }
         _ => 0,
     }
 }
@@ -316,6 +318,7 @@ impl Running {
             (self.awaited, self.needs_plan) = (self.awaited - 1, self.needs_plan | source_report.needs_plan);
             self.plan.exponents.merge(source_report.exponents);
             self.plan.own_bytes = self.plan.own_bytes.max(source_report.own_bytes);
+            self.plan.bundling = self.plan.bundling.max(source_report.bundling);
             self.members[0].is_idle = false;
             is_busy = true;
         }

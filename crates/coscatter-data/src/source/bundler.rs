@@ -1,0 +1,281 @@
+//! The source of a round that is partitioned twice: it reads its input once, into bundles by zone, and lends those to the gateways.
+//!
+//! Some zones must not leave as they are: those of this host, those with moved ranges, and those with more than their share of the
+//! writes. Their bundles are *held* until they fill half of the pool, so that cells have time to repeat. They are then partitioned
+//! by tile here, and are routed and combined like any other lot.
+//!
+//! Invariant: unless pages are lent, a quantum that finds none gives some up. So it never waits for itself.
+
+use super::input::{Batch, Onlookers};
+use super::lender::Lender;
+use super::passes::Staged;
+use super::pool::Pool;
+use super::radix::{self, BUFFER_ENTRIES, Buffer, Radix};
+use super::scan;
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::error::ExchangeError;
+use crate::flow::inbox::Turn;
+use crate::flow::message::{BUNDLE_WRITES, Bundle, Span, Stage};
+use crate::flow::outbox::Outbox;
+use crate::flow::tally::{Step, Tally};
+use crate::plan::{Exponents, Lane, SPARE_SHARE, Zones};
+use coscatter_base::{BadInput, Malformed, Writes};
+use coscatter_os::cpu::with_simd;
+
+/// Bundles are lent once they fill one part in so many of the pool.
+const LOTS_A_POOL: usize = 6;
+
+enum Phase {
+    Reading,
+    /// The held zones from this one on are partitioned by tile.
+    Sorting {
+        zone: usize,
+        is_last: bool,
+    },
+}
+
+/// The second partition of one held zone.
+struct Sorting {
+    radix: Radix,
+    pages: Vec<Span>,
+    /// The page in hand, which has been freed, and its next bundle and write.
+    bundles: Vec<Bundle>,
+    next: (usize, usize),
+}
+
+pub(super) struct Bundler {
+    phase: Phase,
+    radix: Radix,
+    batch: Box<Batch>,
+    /// The writes that have been read, the values that are in bundles, and those of them that came since the last lot.
+    read: usize,
+    bundled: usize,
+    fresh: usize,
+    is_stalled: bool,
+    /// What the scan has found, and how many more values may lie beyond that.
+    outliers: Option<(Exponents, usize)>,
+    /// By zone: the entries that its pages have given up.
+    given: Vec<usize>,
+    sorting: Option<Sorting>,
+    /// The buffers of the last zone that was sorted, the values of all such zones, and the lot that is being made of them.
+    spare_buffers: Vec<Buffer>,
+    sorted: usize,
+    lot: Vec<Span>,
+}
+
+/// What a bundler works with.
+pub(super) struct Tools<'a> {
+    pub pool: &'a mut Pool,
+    pub lender: &'a mut Lender,
+    pub outbox: &'a mut Outbox,
+    pub tally: &'a mut Tally,
+}
+
+impl Bundler {
+    pub fn new(
+        context: &Context,
+        zones: &Zones,
+        scanned: Option<Exponents>,
+        buffers: Vec<Buffer>,
+    ) -> Bundler {
+        let own = context.topology().local_rank(context.me());
+        let readers = zones.all.iter().map(|zone| match zone.has_moves || context.is_near(zone.owner) {
+            true => own,
+            false => context.reader(zone.position),
+        });
+        Bundler {
+            phase: Phase::Reading,
+            radix: Radix::numbered(buffers, readers),
+            batch: Batch::new(),
+            read: 0,
+            bundled: 0,
+            fresh: 0,
+            is_stalled: false,
+            outliers: scanned.map(|it| (it, scan::most_outliers(context))),
+            given: vec![0; zones.all.len()],
+            sorting: None,
+            spare_buffers: Vec::new(),
+            sorted: 0,
+            lot: Vec::new(),
+        }
+    }
+
+    /// Does one quantum. Says whether it could, and gives a lot of tiles if one is ready.
+    pub fn work(
+        &mut self,
+        (context, zones): (&Context, &Zones),
+        writes: &Writes,
+        tools: &mut Tools,
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
+        if self.is_stalled && tools.pool.is_refilling() {
+            return Ok((false, None));
+        }
+        let outcome = match self.phase {
+            Phase::Reading => self.bundle((context, zones), writes, tools).map(|worked| (worked, None)),
+            Phase::Sorting { .. } => self.sort((context, zones), tools),
+        };
+        radix::finish_writing();
+        outcome
+    }
+
+    fn bundle(
+        &mut self,
+        (context, zones): (&Context, &Zones),
+        writes: &Writes,
+        tools: &mut Tools,
+    ) -> Result<bool, ExchangeError> {
+        let before = self.bundled;
+        let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
+        let has_read_all = read(self, (context, zones), writes, tools.pool)?;
+        let is_last = has_read_all && self.radix.seal_all(tools.pool);
+        self.fresh += self.bundled - before;
+        (tools.outbox.stats.writes, tools.outbox.stats.passes) = (writes.values.shape().1 as u64, 1);
+        self.is_stalled = !is_last && (has_read_all || !self.batch.is_empty());
+        let is_stuck = |pool: &Pool| self.is_stalled && pool.lent_extents() == 0;
+        if !(is_last || is_stuck(tools.pool) || self.fresh >= tools.pool.entries_in_all() / LOTS_A_POOL) {
+            return Ok(self.bundled > before);
+        }
+        radix::finish_writing();
+        let held = self.lend((context, zones), tools);
+        tools.outbox.stats.entries_streamed +=
+            if is_last { 0 } else { std::mem::take(&mut self.fresh) as u64 };
+        if is_last
+            || (self.is_stalled && tools.pool.lent_extents() == 0)
+            || held >= tools.pool.entries_in_all() / 2
+        {
+            (self.phase, self.is_stalled) = (Phase::Sorting { zone: 0, is_last }, false);
+        }
+        Ok(true)
+    }
+
+    /// True once all the writes are in the zones' pages or buffers.
+    fn read<L: Lane>(
+        &mut self,
+        (context, zones): (&Context, &Zones),
+        writes: &Writes,
+        pool: &mut Pool,
+    ) -> Result<bool, BadInput> {
+        let (tiling, layout, op) = (&context.routes.tiling, context.routes.tiling.layout(), context.spec.op);
+        let values = if op.takes_pairs() { writes.values.bits() } else { writes.values };
+        let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
+        let end = count.min(self.read + QUANTUM.div_ceil(layout.components() as usize));
+        // A value and its payload stay in one bundle.
+        let how = (zones.numbers(), tiling.shift(), BUNDLE_WRITES - BUNDLE_WRITES % op.operand_entries());
+        let outliers = self.outliers.as_mut().map(|(scanned, left)| (*scanned, left));
+        let onlookers = &mut Onlookers { outliers, ..Onlookers::default() };
+        loop {
+            self.bundled += self.batch.offer::<L>(|at, words| self.radix.bundle(pool, how, (at, words)));
+            if !self.batch.is_empty() || self.read >= end {
+                return Ok(self.batch.is_empty() && self.read == count);
+            }
+            self.read += with_simd(
+                #[inline(always)]
+                |simd| self.batch.read::<L>((writes, self.read), (simd, tiling, None), onlookers),
+            )?;
+        }
+    }
+
+    /// Lends the pages of the zones that may leave as they are, and counts them for their far ends. Gives the entries of the others.
+    fn lend(&mut self, (context, zones): (&Context, &Zones), tools: &mut Tools) -> usize {
+        let (topology, last_sweep) = (context.topology(), context.sweeps() - 1);
+        let all = (self.bundled * BUFFER_ENTRIES / (BUNDLE_WRITES - 1)) as f64;
+        let (mut leaving, mut held) = (Vec::new(), 0);
+        for ((number, entries), zone) in self.radix.counts(tools.pool).zip(&zones.all) {
+            // Chance gives a zone more than its share too, but seldom by four times its deviation.
+            let (fair, has) = (all * zone.share, self.given[number as usize] + entries);
+            let is_heavy =
+                has as f64 > fair * (1.0 + SPARE_SHARE) + 4.0 * fair.sqrt() + BUFFER_ENTRIES as f64;
+            if is_heavy || zone.has_moves || context.is_near(zone.owner) {
+                held += entries;
+            } else if entries > 0 {
+                leaving.push((Turn::of(context, zone.position, zone.owner), number as usize, entries));
+            }
+        }
+        leaving.sort_unstable();
+        let mut lists = vec![Vec::new(); context.neighbours().len()];
+        for (Turn { position, .. }, number, entries) in leaving {
+            let [gateway, far] = topology.gateways(context.host, zones.all[number].owner);
+            tools.tally.add(Step::Sweep(last_sweep), far, entries as u64);
+            tools.outbox.balance.count_bundled(far, entries as u64);
+            self.given[number] += entries;
+            let list = &mut lists[topology.local_rank(gateway)];
+            let first = list.len();
+            self.radix.take_one(tools.pool, number, list);
+            for span in &mut list[first..] {
+                span.position = position;
+                tools.pool.lend(span.extent);
+            }
+        }
+        for (local_rank, list) in lists.into_iter().enumerate().filter(|(_, list)| !list.is_empty()) {
+            tools.lender.lend_to((context, tools.outbox), (local_rank, Stage::Bundles), (list, 0));
+        }
+        held
+    }
+
+    /// Partitions a quantum of the held zones by tile.
+    fn sort(
+        &mut self,
+        (context, zones): (&Context, &Zones),
+        Tools { pool, outbox, .. }: &mut Tools,
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
+        let Phase::Sorting { zone, is_last } = &mut self.phase else { unreachable!("it is sorting") };
+        let (before, width, mut worked) = (self.sorted, zones.shape.width, false);
+        self.is_stalled = false;
+        while !self.is_stalled && self.sorted < before + QUANTUM && *zone < zones.all.len() {
+            let Some(Sorting { radix, pages, bundles, next }) = &mut self.sorting else {
+                let mut pages = Vec::new();
+                self.radix.take_one(pool, *zone, &mut pages);
+                self.given[*zone] += pages.iter().map(Span::values).sum::<usize>();
+                if pages.is_empty() {
+                    *zone += 1;
+                } else {
+                    let readers =
+                        (0..width).map(|nth| zones.position(*zone, nth).map_or(0, |it| context.reader(it)));
+                    let radix = Radix::numbered(std::mem::take(&mut self.spare_buffers), readers);
+                    self.sorting = Some(Sorting { radix, pages, bundles: Vec::new(), next: (0, 0) });
+                }
+                continue;
+            };
+            if next.0 < bundles.len() {
+                self.sorted += radix.unbundle(pool, [0, width], (bundles, next));
+                self.is_stalled = next.0 < bundles.len();
+            } else if let Some(Span { extent, .. }) = pages.pop() {
+                bundles.clear();
+                bundles.extend_from_slice(bytemuck::cast_slice(pool.entries(extent)));
+                pool.release(extent);
+                (*next, worked) = ((0, 0), true);
+            } else if radix.close(pool) {
+                self.lot.extend(tiles_of(zones, *zone, radix.take(pool, 0))?);
+                self.spare_buffers = std::mem::take(&mut radix.buffers);
+                (self.sorting, *zone, worked) = (None, *zone + 1, true);
+            } else {
+                self.is_stalled = true;
+            }
+        }
+        outbox.stats.entries_sorted += (self.sorted - before) as u64;
+        let until = if *zone == zones.all.len() && *is_last { context.sweeps() } else { 0 };
+        if let Some(sorting) = self.sorting.as_mut().filter(|_| self.is_stalled && pool.lent_extents() == 0) {
+            self.lot.extend(tiles_of(zones, *zone, sorting.radix.take(pool, 0))?);
+        } else if *zone == zones.all.len() {
+            outbox.stats.entries_combined += if *is_last { (self.bundled - self.sorted) as u64 } else { 0 };
+            self.phase = Phase::Reading;
+        } else {
+            return Ok((worked || self.sorted > before, None));
+        }
+        self.lot.sort_by_key(|span| span.position);
+        Ok((true, Some(Staged { spans: std::mem::take(&mut self.lot), until })))
+    }
+
+    pub fn into_buffers(self) -> Vec<Buffer> {
+        self.radix.buffers
+    }
+}
+
+/// Gives their tiles' positions to `spans` that are numbered from the first tile of `zone`.
+pub(super) fn tiles_of(zones: &Zones, zone: usize, mut spans: Vec<Span>) -> Result<Vec<Span>, Malformed> {
+    for span in &mut spans {
+        span.position =
+            zones.position(zone, span.position as usize).ok_or(Malformed("a bundle names no tile"))?;
+    }
+    Ok(spans)
+}

@@ -1,0 +1,35 @@
+//! Whether a round can be partitioned twice within the budget, and the pages that it then has.
+
+use super::pool::{Part, Pool};
+use super::radix::{BUFFER_ENTRIES, MOST_CACHED_BUFFERS, MOST_PAGE_ENTRIES, PARTITION_BYTES};
+use crate::flow::context::Context;
+use crate::plan::ZoneShape;
+
+/// The pages that are not full take at most one part in so many of their half of the pool.
+const OPEN_PAGES_RATIO: usize = 8;
+/// A tile has its number in a zone, and the inverse with its padding.
+const TILE_BYTES: usize = 16;
+
+/// That of the zones, if the tiles are too many for one partition.
+pub(crate) fn shape(context: &Context) -> Option<ZoneShape> {
+    let (tiling, bytes) = (&context.routes.tiling, context.settings.job_config.partition_bytes());
+    let partitions = bytes / PARTITION_BYTES;
+    let are_many = tiling.tiles() > MOST_CACHED_BUFFERS.min(partitions / 8) as u64;
+    if context.topology().hosts() == 1 || !are_many || tiling.tiles() > (bytes / 4 / TILE_BYTES) as u64 {
+        return None;
+    }
+    let shape = ZoneShape::of(tiling, context.topology(), partitions / 4 * 3)?;
+    let open_pages = (shape.most + shape.width).max(shape.most_own * shape.width);
+    (room_a_page(context, open_pages) >= BUFFER_ENTRIES).then_some(shape)
+}
+
+/// The size of the pages in half of the pool, for so many partitions.
+pub(super) fn page_entries(context: &Context, partitions: usize) -> usize {
+    1 << room_a_page(context, partitions).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2()
+}
+
+/// Each reader's stripe may lose a page too.
+fn room_a_page(context: &Context, partitions: usize) -> usize {
+    let half = Pool::capacity(Part::Front.of(context.settings.job_config.staging_bytes()).len());
+    half / OPEN_PAGES_RATIO / (partitions + context.topology().most_ranks_a_host())
+}
