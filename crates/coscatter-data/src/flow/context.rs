@@ -213,6 +213,11 @@ impl Context {
         (u64::from(self.budget.band).saturating_mul(self.routes.sweep_slots())).min(self.routes.whole_slots())
     }
 
+    /// The size of the table in which a host combines its entries for `bucket`. Draining one scans all its slots.
+    pub fn combining_slots(&self, bucket: &Bucket) -> usize {
+        bucket.slots().max(self.routes.tiling.slots() / budget::PARTS_A_TILE)
+    }
+
     /// The slots of a tile's part, whose sums fit the source's scratch space however wide they are.
     pub fn part_slots(&self) -> usize {
         let fitting = 1 << (self.settings.job_config.scratch_entries() / MOST_WORDS).ilog2();

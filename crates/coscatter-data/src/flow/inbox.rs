@@ -184,7 +184,9 @@ impl Inbox {
             return false;
         }
         let (sources, far_ends) = self.feeds.split_at(context.neighbours().len());
-        let needs_pages = |feed: &&Feed| feed.head.is_some() && !(feed.has_ended(context) && feed.until() == context.sweeps());
+        let needs_pages = |feed: &&Feed| {
+            feed.head.is_some() && !(feed.has_ended(context) && feed.until() == context.sweeps())
+        };
         let is_pressed = |feed: &Feed| feed.lists.len() > 1 || feed.reading.is_some_and(|it| !it.is_last);
         let ready = far_ends.iter().filter(|feed| feed.head.is_some() || feed.has_ended(context));
         let are_all_ready = ready.count() >= context.topology().place_at_connection(context.me()).1 as usize;

@@ -4,6 +4,7 @@
 //!
 //! Invariant: all ranks number the zones alike, and each tile with values lies in exactly one.
 
+use super::lane::Lane;
 use super::routes::Routes;
 use super::tiling::Tiling;
 use coscatter_base::{Host, Rank, Topology};
@@ -15,8 +16,6 @@ use std::ops::Range;
 const MOST_TILES: usize = 256;
 /// With fewer tiles in a zone, a second partition costs more than the first saves.
 const FEWEST_TILES: usize = 4;
-/// What pads a zone.
-const NO_TILE: u32 = u32::MAX;
 
 /// What a rank's source says to partitioning twice. Of several answers, the greatest counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,7 +42,7 @@ pub struct ZoneShape {
 impl ZoneShape {
     /// None if zones would not pay, or need more than so many `partitions`.
     pub fn of(tiling: &Tiling, topology: &Topology, partitions: usize) -> Option<ZoneShape> {
-        let tiles = usize::try_from(tiling.tiles()).ok()?;
+        let tiles = usize::try_from(i32::try_from(tiling.tiles()).ok()?).ok()?;
         let firsts = topology.ranks().map(|it| topology.place_at_connection(it)).filter(|it| it.0 == 0);
         let (groups, sharers) = firsts.fold((0, 1), |all, (_, sharers)| (all.0 + 1, sharers.max(all.1)));
         let of_group = (tiles / topology.size()).checked_mul(sharers as usize)?;
@@ -52,7 +51,7 @@ impl ZoneShape {
         let most_own = of_group.div_ceil(width);
         let most = most_own.checked_mul(groups)?;
         let fits = most.saturating_add((most_own + 1).saturating_mul(width)) <= partitions;
-        (fits && FEWEST_TILES * most <= tiles).then_some(ZoneShape { width, most, most_own })
+        (fits && most <= tiles / FEWEST_TILES).then_some(ZoneShape { width, most, most_own })
     }
 }
 
@@ -68,7 +67,7 @@ pub struct Zone {
     pub has_moves: bool,
 }
 
-/// The zones of a round.
+/// The zones of a round. Their tiles are numbered block by block, and the blocks behind one connection begin a new zone.
 pub struct Zones {
     /// Their room.
     pub shape: ZoneShape,
@@ -76,67 +75,89 @@ pub struct Zones {
     pub all: Vec<Zone>,
     /// Those that this rank is a far end for.
     pub own: Range<usize>,
-    /// By tile: its zone, above a byte for its place there.
-    numbers: Vec<u32>,
-    /// The inverse.
-    tiles: Vec<u32>,
-    shift: u32,
+    /// By owner: the number of its block's first tile.
+    firsts: Vec<u32>,
+    /// The numbers of each block's tiles, in order, with its owner.
+    blocks: Vec<(Range<u32>, Rank)>,
+    tiling: Tiling,
 }
 
 impl Zones {
     /// As rank `me` needs them.
     pub fn new(shape: ZoneShape, routes: &Routes, topology: &Topology, me: Rank) -> Zones {
-        let (tiling, layout) = (&routes.tiling, routes.tiling.layout());
+        let (tiling, layout) = (routes.tiling.clone(), routes.tiling.layout());
         let mut groups = BTreeMap::<Rank, Vec<Rank>>::new();
         topology.ranks().for_each(|it| groups.entry(topology.gateways(Host(0), it)[1]).or_default().push(it));
-        let numbers = vec![0; tiling.tiles() as usize];
-        let mut zones =
-            Zones { shape, all: Vec::new(), own: 0..0, numbers, tiles: Vec::new(), shift: tiling.shift() };
-        let all_values = layout.cells() as f64 * f64::from(layout.components());
+        let (mut all, mut own, mut blocks) = (Vec::<Zone>::new(), 0..0, Vec::new());
+        let (mut firsts, all_values) =
+            (vec![0; topology.size()], layout.cells() as f64 * f64::from(layout.components()));
         for owners in groups.into_values() {
-            let first = zones.all.len();
+            let (first_zone, mut next) = (all.len(), (all.len() * shape.width) as u32);
             for &owner in &owners {
                 let (values, has_moves) = (layout.values_of(owner), routes.relieves(owner));
+                firsts[owner.index()] = next;
                 for offset in (0..values).step_by(tiling.slots()) {
                     let share = (values - offset).min(tiling.slots() as u64) as f64 / all_values;
-                    zones.add(Zone { position: tiling.position(owner, offset), owner, share, has_moves });
+                    match all.get_mut(next as usize / shape.width) {
+                        Some(zone) => {
+                            (zone.share, zone.has_moves) = (zone.share + share, zone.has_moves | has_moves)
+                        }
+                        None => all.push(Zone {
+                            position: tiling.position(owner, offset),
+                            owner,
+                            share,
+                            has_moves,
+                        }),
+                    }
+                    next += 1;
                 }
+                blocks.push((firsts[owner.index()]..next, owner));
             }
-            zones.tiles.resize(zones.all.len() * shape.width, NO_TILE);
             if owners.contains(&me) {
-                zones.own = first..zones.all.len();
+                own = first_zone..all.len();
             }
         }
-        zones
+        Zones { shape, all, own, firsts, blocks, tiling }
     }
 
-    /// Adds one tile to the last zone, or begins the next with it.
-    fn add(&mut self, tile: Zone) {
-        let (place, number) = (self.tiles.len() % self.shape.width, (tile.position >> self.shift) as u32);
-        match self.all.last_mut().filter(|_| place > 0) {
-            Some(last) => {
-                (last.share, last.has_moves) = (last.share + tile.share, last.has_moves | tile.has_moves)
-            }
-            None => self.all.push(tile),
+    /// Gives each of some `positions` its zone, and its place there: 16 bits for its slot, and above those its tile.
+    #[inline(always)]
+    pub fn locate<L: Lane>(&self, positions: &[L], [zones, places]: [&mut [u32]; 2]) {
+        let (ranks, shift, width) =
+            (self.firsts.len() as u32, self.tiling.shift() & 31, self.shape.width as u32);
+        // Rounded up, which makes the quotient of any number of 31 bits exact (Granlund and Montgomery, 1994).
+        let scale = 31 + ranks.next_power_of_two().ilog2();
+        let reciprocal = (1u64 << scale).div_ceil(ranks.into()) as u32;
+        let (owners, rows) = (&mut zones[..positions.len()], &mut places[..positions.len()]);
+        for ((owner, row), &position) in owners.iter_mut().zip(&mut *rows).zip(positions) {
+            let tile = (position.into() >> shift) as u32;
+            *row = ((u64::from(tile) * u64::from(reciprocal)) >> scale) as u32;
+            *owner = (tile - *row * ranks).min(ranks - 1);
         }
-        self.numbers[number as usize] = ((self.all.len() - 1) << 8 | place) as u32;
-        self.tiles.push(number);
-    }
-
-    /// By tile: its zone, above a byte for its place there.
-    pub fn numbers(&self) -> &[u32] {
-        &self.numbers
+        // Only the look-ups are scalar, so the rest has loops of its own.
+        owners.iter_mut().for_each(|it| *it = self.firsts[*it as usize]);
+        let last = self.all.len() as u32 - 1;
+        for ((first, row), &position) in owners.iter_mut().zip(rows).zip(positions) {
+            let (number, slot) = (*first + *row, position.into() as u32 & ((1 << shift) - 1));
+            (*first, *row) =
+                ((number >> width.trailing_zeros()).min(last), (number & (width - 1)) << 16 | slot);
+        }
     }
 
     /// The zone that `position` names.
     pub fn named(&self, position: u64) -> Option<usize> {
-        let zone = *self.numbers.get(usize::try_from(position >> self.shift).ok()?)? as usize >> 8;
+        let (owner, offset) = self.tiling.place(position);
+        let number = u64::from(self.firsts[owner.index()]) + (offset >> self.tiling.shift());
+        let zone = usize::try_from(number / self.shape.width as u64).ok()?;
         self.all.get(zone).is_some_and(|it| it.position == position).then_some(zone)
     }
 
     /// The position of a tile, counted from the first of `zone`. None for what pads a zone.
     pub fn position(&self, zone: usize, nth: usize) -> Option<u64> {
-        let tile = self.tiles[zone * self.shape.width + nth];
-        (tile != NO_TILE).then(|| u64::from(tile) << self.shift)
+        let number = (zone * self.shape.width + nth) as u32;
+        let (tiles, owner) =
+            self.blocks.get(self.blocks.partition_point(|(tiles, _)| tiles.end <= number))?;
+        let row = number.checked_sub(tiles.start)?;
+        Some(self.tiling.position(*owner, u64::from(row) << self.tiling.shift()))
     }
 }

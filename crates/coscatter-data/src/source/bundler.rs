@@ -160,7 +160,7 @@ impl Bundler {
         let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
         let end = count.min(self.read + QUANTUM.div_ceil(layout.components() as usize));
         // A value and its payload stay in one bundle.
-        let how = (zones.numbers(), tiling.shift(), BUNDLE_WRITES - BUNDLE_WRITES % op.operand_entries());
+        let how = (zones, BUNDLE_WRITES - BUNDLE_WRITES % op.operand_entries());
         let outliers = self.outliers.as_mut().map(|(scanned, left)| (*scanned, left));
         let onlookers = &mut Onlookers { outliers, ..Onlookers::default() };
         loop {

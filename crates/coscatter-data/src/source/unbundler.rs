@@ -81,7 +81,14 @@ impl Unbundler {
             (kept.claims[Part::Back as usize].clone(), context.neighbours().len()),
         );
         let radix = Radix::numbered(std::mem::take(&mut kept.unbundler_buffers), readers);
-        let pages = Pages { radix, pool, lender: Lender::new(context), held: 0, is_stalled: false, has_pressed: true };
+        let pages = Pages {
+            radix,
+            pool,
+            lender: Lender::new(context),
+            held: 0,
+            is_stalled: false,
+            has_pressed: true,
+        };
         self.phase = Phase::Open(Box::new(pages));
         true
     }

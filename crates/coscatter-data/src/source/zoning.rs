@@ -2,20 +2,19 @@
 
 use super::pool::{Part, Pool};
 use super::radix::{BUFFER_ENTRIES, MOST_CACHED_BUFFERS, MOST_PAGE_ENTRIES, PARTITION_BYTES};
+use crate::flow::budget;
 use crate::flow::context::Context;
 use crate::plan::ZoneShape;
 
 /// The pages that are not full take at most one part in so many of their half of the pool.
 const OPEN_PAGES_RATIO: usize = 8;
-/// A tile has its number in a zone, and the inverse with its padding.
-const TILE_BYTES: usize = 16;
 
 /// That of the zones, if the tiles are too many for one partition.
 pub(crate) fn shape(context: &Context) -> Option<ZoneShape> {
-    let (tiling, bytes) = (&context.routes.tiling, context.settings.job_config.partition_bytes());
-    let partitions = bytes / PARTITION_BYTES;
+    let (tiling, job_config) = (&context.routes.tiling, &context.settings.job_config);
+    let partitions = job_config.partition_bytes() / PARTITION_BYTES;
     let are_many = tiling.tiles() > MOST_CACHED_BUFFERS.min(partitions / 8) as u64;
-    if context.topology().hosts() == 1 || !are_many || tiling.tiles() > (bytes / 4 / TILE_BYTES) as u64 {
+    if context.topology().hosts() == 1 || !are_many || budget::is_vast(job_config, tiling.layout()) {
         return None;
     }
     let shape = ZoneShape::of(tiling, context.topology(), partitions / 4 * 3)?;

@@ -142,6 +142,7 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
             merger: bucket.merger,
             header,
             is_tagged,
+            slots: context.combining_slots(&bucket),
             table: None,
             usage,
             added: 0,

@@ -16,7 +16,7 @@ use coscatter_os::cpu::at_full_speed;
 /// The most that an encoded run takes: for each entry, and once.
 const ENCODED_BYTES: (usize, usize) = (14, 64);
 
-/// A bucket is sorted while it has an entry for at most one in so many slots of a tile. With more, a table is cheaper.
+/// A bucket is sorted while it has an entry for at most one in so many slots of its table. With more, a table is cheaper.
 const SLOTS_A_SORTED_ENTRY: usize = 4;
 
 /// The bucket that is being sent.
@@ -27,6 +27,8 @@ pub(super) struct Job {
     pub header: Header,
     /// Whether its slots go through a pattern's dictionary.
     pub is_tagged: bool,
+    /// The size of its table.
+    pub slots: usize,
     pub table: Option<Accumulator>,
     pub usage: Use,
     /// The entries that are in the table, or without one in the sorter, and whether they are being drained.
@@ -184,7 +186,7 @@ impl Job {
         inbox: &mut Inbox,
         (sorter, accumulators): (&mut Sorter, &mut Accumulators),
     ) -> Result<usize, ExchangeError> {
-        let (turn, slots) = (self.from.1, context.routes.tiling.slots());
+        let (turn, slots) = (self.from.1, self.slots);
         let room = slots / SLOTS_A_SORTED_ENTRY - sorter.entries().len();
         if self.table.is_none() && inbox.count(turn, room + 1) > room {
             self.table.insert(accumulators.take(context, slots, self.usage)?).add(sorter.entries())?;

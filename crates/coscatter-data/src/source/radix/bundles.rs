@@ -6,13 +6,13 @@
 use super::{BUFFER_ENTRIES, Buffer, Chain, Radix};
 use crate::combine::Entry;
 use crate::flow::message::{BUNDLE_WRITES, Bundle, Span};
-use crate::plan::Lane;
+use crate::plan::{Lane, Zones};
 use crate::source::pool::Pool;
 use bytemuck::Zeroable;
 use coscatter_os::cpu::{Simd, with_simd};
 
 /// So many writes are looked up at a time.
-const KEYS: usize = 256;
+const KEYS: usize = 128;
 const _: () = assert!(size_of::<Bundle>() == size_of::<Buffer>());
 
 impl Radix {
@@ -37,29 +37,23 @@ impl Radix {
         }
     }
 
-    /// Takes writes into bundles of `most`, until the pool has no page for one. Says how many. `numbers` are those of `Zones`.
+    /// Takes writes into bundles of `most`, until the pool has no page for one. Says how many.
     #[inline(never)]
     pub fn bundle<L: Lane>(
         &mut self,
         pool: &mut Pool,
-        (numbers, shift, most): (&[u32], u32, usize),
+        (zones, most): (&Zones, usize),
         (positions, words): (&[L], &[u64]),
     ) -> usize {
-        assert!((1..=BUNDLE_WRITES).contains(&most) && !numbers.is_empty() && (1..=self.buffers.len()).contains(&self.cursors.len()));
+        assert!((1..=BUNDLE_WRITES).contains(&most) && zones.all.len() == self.cursors.len());
         with_simd(
             #[inline(always)]
             move |simd| {
                 let (cursors, buffers) = (self.cursors.as_mut_ptr(), self.buffers.as_mut_ptr());
-                let (shift, last_tile, mut keys) = (shift & 31, numbers.len() - 1, [[0; KEYS]; 2]);
-                let last_zone = (self.cursors.len() - 1) as u32;
+                let (mut numbers, mut places) = ([0; KEYS], [0; KEYS]);
                 for (done, positions) in (0..).step_by(KEYS).zip(positions.chunks(KEYS)) {
-                    // The look-ups miss the first-level cache. In a loop of their own, no store waits for its address behind one.
-                    let [zones, places] = &mut keys;
-                    for ((zone, place), &position) in zones.iter_mut().zip(&mut *places).zip(positions) {
-                        let number = numbers[last_tile.min((position.into() >> shift) as usize)];
-                        (*zone, *place) = (last_zone.min(number >> 8), number << 16 | position.into() as u32 & ((1 << shift) - 1));
-                    }
-                    let writes = zones.iter().zip(&*places).zip(&words[done..][..positions.len()]);
+                    zones.locate(positions, [&mut numbers, &mut places]);
+                    let writes = numbers.iter().zip(&places).zip(&words[done..][..positions.len()]);
                     for (at, ((&zone, &place), &word)) in writes.enumerate() {
                         let zone = zone as usize;
                         // SAFETY: each zone has a cursor and a buffer, which is sealed before it has more than `most` writes.
