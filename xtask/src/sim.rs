@@ -38,6 +38,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --many-buckets", cores.div_ceil(4)),
         format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --beyond-budget", cores.max(3)),
+        format!("--seeds={cores} --zones"),
         format!("--seeds={} --fault-mix=disaster", 50 * cores),
         format!("--seeds={} --fault-mix=duplicate-rank", 50 * cores),
         format!("--seeds={} --fault-mix=crash-in-recovery", 10 * cores),

@@ -72,6 +72,9 @@ pub struct Options {
     /// Gives every job the least legal budget, and inputs or an array far beyond it
     #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts"])]
     pub beyond_budget: bool,
+    /// Gives every job fast links, and so many tiles and writes for its budget that most scatters are partitioned twice
+    #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts", "beyond_budget"])]
+    pub zones: bool,
     /// Makes most rounds of every job gathers
     #[arg(long)]
     pub gathers: bool,
@@ -224,6 +227,7 @@ impl Scenario {
                 (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
             }
             None if options.beyond_budget => even_places(rng.usize(2..=4), rng.usize(1..=3)),
+            None if options.zones => even_places(rng.usize(4..=10), rng.usize(1..=3)),
             None if fault_mix.has_takeovers() => {
                 let each = rng.usize(1..=3);
                 even_places(each * rng.pick(&[3, 4, 5, 6, 6, 7, 11]), each)
@@ -231,8 +235,11 @@ impl Scenario {
             None => places(rng),
         };
         let size = places.len();
-        let large =
-            options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
+        let large = options.ranks.is_some()
+            || options.many_buckets
+            || options.many_hosts
+            || options.beyond_budget
+            || options.zones;
         let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
         let mut job_config = job_config(rng, size as u32, heavy);
         if options.checkpoints || fault_mix.has_takeovers() {
@@ -283,6 +290,9 @@ impl Scenario {
             let job_config = JobConfig { budget_bytes, policy, ..job_config };
             return Scenario { job_config, cells, writes, inputs: Inputs::Lopsided, ..scenario };
         }
+        if options.zones {
+            return scenario.with_zones(rng);
+        }
         if options.beyond_budget {
             return scenario.beyond_the_least_budget(rng);
         }
@@ -315,6 +325,18 @@ impl Scenario {
     fn quick_hardware(&self, rng: &mut Rng) -> Hardware {
         let link_bytes_per_s = self.hardware.link_bytes_per_s.max(125_000_000);
         Hardware { latency: us(rng.pick(&[20, 200])), turn: us(10), link_bytes_per_s, ..self.hardware }
+    }
+
+    fn with_zones(self, rng: &mut Rng) -> Scenario {
+        Scenario {
+            job_config: JobConfig { budget_bytes: 2 << 20, ..self.job_config },
+            hardware: self.quick_hardware(rng),
+            cells: self.size() as u64 * 4000,
+            writes: rng.pick(&[20_000, 80_000]),
+            links: Some(LinkSpeed::Fast),
+            inputs: Inputs::BeyondBudget,
+            ..self
+        }
     }
 
     fn with_many_buckets(self, rng: &mut Rng) -> Scenario {

@@ -1,6 +1,7 @@
 //! Nonsense in messages and in lent pages may stop a round or spoil its answer, but causes no panic and no endless work.
 
 use super::harness::{Job, Link, Member, Running};
+use super::zones::ZONED;
 use super::{SCATTERED, USUAL};
 use crate::ExchangeError;
 use crate::flow::conditions::Conditions;
@@ -71,6 +72,20 @@ fn no_change_to_a_message_causes_a_panic() {
     };
     let stopped = (0..2000).filter(stops).count();
     assert!((300..1900).contains(&stopped), "{stopped} rounds stopped");
+}
+
+#[test]
+fn no_change_to_a_message_of_a_round_that_is_partitioned_twice_causes_a_panic() {
+    let stops = |&seed: &u64| {
+        let job = Job { ranks: 4, cells: 12_001, writes: |_| 4000, has_pairs: seed % 3 == 0, seed, ..ZONED };
+        endure(job.start(), |running, message| {
+            if running.below(4 << (seed % 5)) == 0 {
+                damage(|bound| running.below(bound), message);
+            }
+        })
+    };
+    let stopped = (0..1000).filter(stops).count();
+    assert!((300..1000).contains(&stopped), "{stopped} rounds stopped");
 }
 
 #[test]

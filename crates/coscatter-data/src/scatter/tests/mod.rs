@@ -11,6 +11,7 @@ mod passes;
 mod rare_values;
 mod turns;
 mod views;
+mod zones;
 
 use crate::plan::LinkSpeed;
 use coscatter_base::{Durability, Stats};
