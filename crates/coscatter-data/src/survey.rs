@@ -118,6 +118,8 @@ pub struct Report {
     pub exponents: Exponents,
     /// The most that any of them holds in tables of its own writes.
     pub own_bytes: u64,
+    /// About how many values they write.
+    pub values: u64,
     /// What they say to partitioning twice.
     pub bundling: Bundling,
     /// Those of the round before.
@@ -133,7 +135,16 @@ impl Report {
     pub fn called(
         rank: Rank,
         intent: Intent,
-        SourceReport { sample, exponents, own_bytes, bundling, needs_plan, neighbours, pattern_version }: SourceReport,
+        SourceReport {
+            sample,
+            exponents,
+            own_bytes,
+            values,
+            bundling,
+            needs_plan,
+            neighbours,
+            pattern_version,
+        }: SourceReport,
     ) -> Report {
         let camps = vec![Camp { intent, lowest: rank, count: 1 }];
         let writes_widely = neighbours.is_none();
@@ -144,6 +155,7 @@ impl Report {
             sample,
             exponents,
             own_bytes,
+            values,
             bundling,
             needs_plan,
             writers,
@@ -190,6 +202,7 @@ impl Report {
         }
         self.exponents.merge(other.exponents);
         self.own_bytes = self.own_bytes.max(other.own_bytes);
+        self.values = self.values.saturating_add(other.values);
         self.bundling = self.bundling.max(other.bundling);
         self.finishes.merge(other.finishes);
         self.links.merge(other.links);

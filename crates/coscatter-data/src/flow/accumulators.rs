@@ -22,6 +22,8 @@ const CUT_TABLES: usize = 4;
 pub(crate) enum Use {
     /// Before the merger, where it can stop at any time.
     Combining,
+    /// The same, and it may wait from lot to lot in the room that the pool has given up.
+    Holding,
     /// Combines a part of a tile, and holds any sum.
     Part,
     /// Holds any sum of the plan's values.
@@ -32,6 +34,11 @@ pub(crate) enum Use {
 }
 
 impl Use {
+    /// Whether it must be drained once it [is crowded](Accumulators::is_crowded).
+    pub fn may_be_crowded(self) -> bool {
+        matches!(self, Use::Combining | Use::Holding)
+    }
+
     /// Whether its room lies beside a merger's.
     fn is_for_combining(self) -> bool {
         matches!(self, Use::Combining | Use::Part)
@@ -75,7 +82,9 @@ pub(crate) struct Accumulators {
     spare: BTreeMap<Kind, Spares>,
     spare_bytes: usize,
     /// By [`Use`].
-    used_slots: [usize; 4],
+    used_slots: [usize; 5],
+    /// What the tables take that wait for the next lot. They cannot grow meanwhile.
+    parked_bytes: usize,
     /// Whether a merger's table has been seen with planes in this round.
     has_grown: bool,
     round: usize,
@@ -95,7 +104,7 @@ fn is_too_wide(context: &Context, table: &Accumulator) -> bool {
 }
 
 fn new_table(context: &Context, (slots, usage, op, ty): Kind) -> Result<Accumulator, ExchangeError> {
-    let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
+    let most_slot_bytes = if usage.may_be_crowded() { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
     Ok(Accumulator::new(op, ty, slots, most_slot_bytes, context.settings.has(Bug::InexactSum))?)
 }
 
@@ -105,7 +114,7 @@ impl Accumulators {
         let room =
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        (self.round, self.used_slots, self.has_grown) = (self.round + 1, [0; 4], false);
+        (self.round, self.used_slots, self.parked_bytes, self.has_grown) = (self.round + 1, [0; _], 0, false);
         let bytes = room.saturating_add(job_config.spare_bytes() as u64);
         self.rooms[self.round % REMEMBERED_ROUNDS] =
             Room { bytes, lent_bytes: context.lent_bytes(), transit_bytes: context.transit_bytes() };
@@ -197,7 +206,7 @@ impl Accumulators {
             usage.is_for_combining() || !is_too_wide(context, &table),
             "the budget has room for a new table"
         );
-        if usage != Use::Part {
+        if !matches!(usage, Use::Part | Use::Holding) {
             self.notice_growth(context, &table);
         }
         table.confine(&context.budget.places);
@@ -251,12 +260,24 @@ impl Accumulators {
         spares.tables.push(table);
     }
 
+    /// A table for [holding](Use::Holding) begins to wait.
+    pub fn park(&mut self, table: &Accumulator) {
+        self.used_slots[Use::Holding as usize] -= table.slots();
+        self.parked_bytes += table.bytes();
+    }
+
+    /// It is added to again, or drained.
+    pub fn unpark(&mut self, table: &Accumulator) {
+        self.used_slots[Use::Holding as usize] += table.slots();
+        self.parked_bytes -= table.bytes();
+    }
+
     fn spares(&mut self, context: &Context, slots: usize, usage: Use) -> &mut Spares {
         self.spare.entry((slots, usage, context.spec.op, context.spec.ty)).or_default()
     }
 
     fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
-        let ([combining, parts, merging, own], listed) =
+        let ([combining, holding, parts, merging, own], listed) =
             (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
         let merging = merging + own;
@@ -264,10 +285,12 @@ impl Accumulators {
             if self.has_grown { merging } else { merging.min(2 * context.routes.tiling.slots() as u64) };
         let merging_bytes =
             growing * slot_bytes + (merging - growing) * slot_bytes.min(NEW_SLOT_BYTES as u64);
-        let tables =
-            combining * COMBINING_SLOT_BYTES as u64 + parts * WIDEST_SLOT_BYTES as u64 + merging_bytes;
+        let tables = (combining + holding) * COMBINING_SLOT_BYTES as u64
+            + parts * WIDEST_SLOT_BYTES as u64
+            + merging_bytes;
         let lists = context.band_slots().saturating_mul(listed).saturating_add(context.budget.rare_bytes);
-        let bytes = (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(lists);
+        let bytes =
+            (tables + (self.spare_bytes + self.parked_bytes + more_bytes) as u64).saturating_add(lists);
         let now = &self.rooms[self.round % REMEMBERED_ROUNDS];
         self.rooms.iter().any(|room| bytes <= room.left_to(now).saturating_add(self.ceded_bytes as u64))
     }

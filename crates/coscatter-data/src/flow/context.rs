@@ -3,7 +3,7 @@
 use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use super::units;
-use crate::combine::{Entry, MOST_WORDS};
+use crate::combine::{Entry, MOST_WORDS, NEW_SLOT_BYTES};
 use crate::plan::{Bucket, Bundling, FEWEST_SLOTS, LinkSpeed, Plan, Routes, ZoneShape, Zones};
 use coscatter_base::{
     Durability, Host, JobConfig, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
@@ -15,6 +15,8 @@ use std::sync::Arc;
 pub(crate) const QUANTUM: usize = 128 << 10;
 /// How much of the pool a pass is planned to fill. The rest is for pages that are not full, and for the next pass to begin in.
 pub(crate) const PASS_SHARE: f64 = 0.8;
+/// Combining costs about as much as moving an entry does, so it must leave under a third.
+pub(crate) const LEAST_REPEATS: usize = 3;
 /// A turn that is paid in credit. With longer ones, tables would leave the cache between one host's entries and the next one's.
 const SHORT_TURN_BYTES: usize = 256 << 10;
 /// Results leave only between laps. So a round has so many, unless many hosts would then send each other short messages.
@@ -38,6 +40,8 @@ pub(crate) struct Context {
     pub is_gather: bool,
     /// About how many entries the plan expects in all, after each host has merged its own. 0 if nothing is known.
     entries: u64,
+    /// Whether that is at most one for every [`LEAST_REPEATS`] values.
+    has_repeats: bool,
     /// The values that a slot stands for. Only a gather's [`units`] have several, and its layout and spec count those.
     pub unit_values: usize,
     /// See [`Workspace::follows_wide_round`](crate::Workspace::follows_wide_round).
@@ -71,6 +75,7 @@ impl Context {
             zones: None,
             is_gather: false,
             entries: 0,
+            has_repeats: false,
             unit_values: 1,
             follows_wide_round: false,
         })
@@ -104,6 +109,7 @@ impl Context {
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         (self.budget, self.routes) = Budget::planned(&self.settings, &self.spec, &self.routes.tiling, plan)?;
         (self.is_planned, self.link, self.entries) = (true, plan.link, plan.entries);
+        self.has_repeats = (1..=plan.values / LEAST_REPEATS as u64).contains(&plan.entries);
         if !self.is_gather && plan.entries > 0 {
             self.fit_laps(plan.entries);
         }
@@ -113,11 +119,21 @@ impl Context {
     /// Numbers the zones, if the `plan` that it follows allows for two partitions.
     pub fn draw_zones(&mut self, plan: &Plan, shape: ZoneShape) {
         let is_open = self.budget.band == self.sweeps();
-        if plan.bundling == Bundling::Wanted && self.link == Some(LinkSpeed::Fast) && is_open {
+        // Where cells repeat, and a host's ranks can hold the sums of half of them, those need not be sent at all.
+        let room = (self.settings.job_config.staging_bytes() * self.topology().most_ranks_a_host()) as u64;
+        let slots = self.routes.tiling.tiles() << self.routes.tiling.shift();
+        let is_held = self.has_repeats && slots <= room / NEW_SLOT_BYTES as u64;
+        if plan.bundling == Bundling::Wanted && self.link == Some(LinkSpeed::Fast) && is_open && !is_held {
             self.zones = Some(Zones::new(shape, &self.routes, self.topology(), self.me()));
             // Bundles share their credit with other records. So none of those may wait for its lap.
             self.budget.lap = self.sweeps();
         }
+    }
+
+    /// Whether it may pay to hold a host's sums from lot to lot. On a fast link, that takes hot ranges, or cells that repeat all over.
+    pub fn may_hold_sums(&self) -> bool {
+        let pays = self.link == Some(LinkSpeed::Slow) || !self.routes.is_direct() || self.has_repeats;
+        pays && self.is_planned && self.zones.is_none() && !self.budget.aggregates_wide_sums
     }
 
     /// About how many entries a merger can expect.

@@ -194,6 +194,14 @@ impl Inbox {
             || far_ends.iter().filter(needs_pages).any(|feed| are_all_ready || is_pressed(feed))
     }
 
+    /// Whether some source's next span is for a sweep to which it will add.
+    pub fn is_streamed(&self) -> bool {
+        let is_open = |feed: &Feed| {
+            feed.head.is_some_and(|(turn, _)| turn.sweep >= feed.until().max(feed.progress().1.until))
+        };
+        !self.is_empty() && self.feeds.iter().any(is_open)
+    }
+
     /// The spans of the sweeps before this come in order, and no source will add to them.
     pub fn until(&self) -> u32 {
         self.feeds.iter().map(Feed::until).min().unwrap_or(0)

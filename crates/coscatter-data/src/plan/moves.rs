@@ -16,6 +16,8 @@ pub struct Plan {
     pub exponents: Exponents,
     /// The most that any rank holds in tables of its own writes. That comes out of a merger's room.
     pub own_bytes: u64,
+    /// About how many values all ranks write, without those of patterns.
+    pub values: u64,
     /// What the sources say to partitioning twice.
     pub bundling: Bundling,
     /// Those by which the merging was shared out.

@@ -20,10 +20,10 @@ const FEWEST_TILES: usize = 4;
 /// What a rank's source says to partitioning twice. Of several answers, the greatest counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bundling {
-    /// It has few writes, and leaves half of its pool to those of others.
+    /// It leaves half of its pool to other stages.
     #[default]
     Allowed,
-    /// It has read nothing yet, and would gain.
+    /// It waits for the plan before it takes any pages, and would gain.
     Wanted,
     /// It needs its whole pool.
     Refused,

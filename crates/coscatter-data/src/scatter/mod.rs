@@ -286,12 +286,7 @@ impl Exchange {
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
         let conditions = conditions.under(self.context.link);
-        if let Some(zones) = &self.context.zones
-            && self.routed.unbundler.open((&self.context, zones), &workspace.pool, &mut workspace.source)
-        {
-            self.source.take_zones((&self.context, zones), &workspace.pool, &workspace.source)?;
-            self.routed.inboxes.await_far_ends(&self.context);
-        }
+        self.share_pool(workspace)?;
         workspace.messages.prefault();
         self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
         workspace.accumulators.shed(&self.context);
@@ -309,6 +304,10 @@ impl Exchange {
 
         let (context, Routed { inboxes, aggregator, forwarder, unbundler, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
+        if aggregator.room_bytes == 0 && context.may_hold_sums() && inboxes[Stage::Gateway].is_streamed() {
+            aggregator.room_bytes = self.source.cede_back(context, &self.own_pool);
+            accumulators.ceded_bytes = self.source.ceded_bytes;
+        }
         has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
         worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
@@ -350,6 +349,22 @@ impl Exchange {
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
         Ok(self.read_own_messages()? || worked)
+    }
+
+    /// Once there is a plan, the source settles on its part of the pool. If there are zones, the unbundler takes the rest.
+    fn share_pool(&mut self, workspace: &mut Workspace) -> Result<(), Malformed> {
+        let (context, Routed { inboxes, unbundler, .. }) = (&self.context, &mut self.routed);
+        if !context.is_planned {
+            return Ok(());
+        }
+        self.source.settle(context, &workspace.pool, &workspace.source)?;
+        if let Some(zones) = &context.zones
+            && unbundler.open((context, zones), &workspace.pool, &mut workspace.source)
+        {
+            inboxes.await_far_ends(context);
+        }
+        workspace.accumulators.ceded_bytes = self.source.ceded_bytes;
+        Ok(())
     }
 
     fn read_own_messages(&mut self) -> Result<bool, ExchangeError> {

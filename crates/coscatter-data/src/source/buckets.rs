@@ -8,7 +8,7 @@
 use super::pool::Pool;
 use crate::combine::{Entry, Run};
 use crate::flow::accumulators::{Accumulators, Use};
-use crate::flow::context::Context;
+use crate::flow::context::{Context, LEAST_REPEATS};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::plan::{Bucket, Tiling};
@@ -16,8 +16,6 @@ use coscatter_base::Rank;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// Combining costs about as much as moving an entry does, so it must leave under a third.
-pub(super) const LEAST_REPEATS: usize = 3;
 const FEWEST_COMBINED: usize = 64;
 /// The most entries in which repeats are looked for, before they are counted.
 const GLANCE: usize = 256;

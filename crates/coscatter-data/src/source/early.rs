@@ -7,8 +7,7 @@
 //! Invariant: the shares of a link add up, once for all ranks and once for its neighbours. So those who set off can't overload it
 //! together, whatever each of them writes, and a plan for the others need not know of them. journal/small-rounds.md has the figures.
 
-use super::buckets::LEAST_REPEATS;
-use crate::flow::context::Context;
+use crate::flow::context::{Context, LEAST_REPEATS};
 use crate::flow::message::Span;
 use coscatter_base::{Host, Rank};
 use std::collections::{BTreeMap, BTreeSet};

@@ -11,6 +11,7 @@ mod checksum;
 mod early;
 mod filter;
 mod forecast;
+mod halves;
 mod input;
 mod lender;
 mod lines;
@@ -52,13 +53,14 @@ use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
 use super::flow::tally::{Step, Tally, is_wide};
 use crate::combine::Accumulator;
-use crate::plan::{Bucket, Bundling, Exponents, Sample, Sampler, Zones};
+use crate::plan::{Bucket, Bundling, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use bundler::Bundler;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
 use coscatter_os::Region;
 use early::Neighbourhood;
 use forecast::Forecast;
+use halves::Experience;
 use input::Observer;
 use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
@@ -70,9 +72,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use stripes::Claims;
 
-/// An input of less than one part in so many of the pool is partitioned by tile at once, without waiting for a plan with zones.
-const LEAST_BUNDLED_RATIO: usize = 16;
-
 /// What the first pass found out.
 #[derive(Default)]
 pub struct SourceReport {
@@ -82,6 +81,8 @@ pub struct SourceReport {
     pub exponents: Exponents,
     /// What it holds in tables of its own writes.
     pub own_bytes: u64,
+    /// About how many values it writes. 0 for a pattern.
+    pub values: u64,
     /// What it says to partitioning twice.
     pub bundling: Bundling,
     /// It has not set off early, and waits for a plan.
@@ -102,7 +103,7 @@ pub(crate) struct Kept {
     claims: [Claims; 3],
     cutter: Cutter,
     neighbourhood: Neighbourhood,
-    link_is_slow: bool,
+    experience: Experience,
     forecast: Forecast,
     /// Gathers keep their own, so that steps of both kinds don't undo each other's.
     gather_claims: Claims,
@@ -134,7 +135,7 @@ pub(crate) struct Source {
     /// Whether it may hand over before there is a plan.
     pub is_early: bool,
     neighbourhood: Neighbourhood,
-    link_is_slow: bool,
+    experience: Experience,
     forecast: Forecast,
     own: Own,
     /// What the pool has given up to accumulators.
@@ -163,7 +164,7 @@ impl Source {
         pattern: Option<(Arc<Order>, bool)>,
         (region, kept): (Arc<Region>, &mut Kept),
     ) -> Source {
-        let Kept { buffers, leftovers, claims, cutter, neighbourhood, link_is_slow, forecast, .. } = kept;
+        let Kept { buffers, leftovers, claims, cutter, neighbourhood, experience, forecast, .. } = kept;
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
         let round = if input.is_read_once() { forecast::ROUND } else { round };
         let expected = input.expected_values();
@@ -178,38 +179,35 @@ impl Source {
             None
         };
         // A reader has no scan, and so holds up the plan. With much to send over a slow link, that costs more than it saves.
-        let is_held_by_link =
-            |it: &Reader| *link_is_slow && it.expected_values(values) > Pool::capacity(pool_bytes) / 2;
+        let is_held_by_link = |it: &Reader| {
+            experience.link_is_slow && it.expected_values(values) > Pool::capacity(pool_bytes) / 2
+        };
         let reader = reader.filter(|it| expected.is_some() || !is_held_by_link(it));
         let values = reader.as_ref().map_or(values, |reader| reader.expected_values(values));
         let is_chunked = expected.is_some() || reader.is_some();
         let is_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let tables = reader.as_ref().map_or(picked.most_tables(), |reader| reader.most_tables());
-        let wanted = room.bytes_from_pool(tables);
-        let Ok(ceded_bytes) = Pool::cede((&region, pool_bytes), wanted, values - picked.values()) else {
-            // The kernel keeps the pages, so the tables must do without that room. It is not asked again.
-            drop((reader, picked));
-            return Source::new(context, (round, input, may_start_early), pattern, (region, kept));
-        };
-        let has_half_to_spare = pool_bytes - ceded_bytes == job_config.staging_bytes() && !*link_is_slow;
-        let (bundling, part) =
-            match has_half_to_spare && !is_chunked && pattern.is_none() && zoning::shape(context).is_some() {
-                false => (Bundling::Refused, Part::Whole),
-                true if values < Pool::capacity(pool_bytes) / LEAST_BUNDLED_RATIO => {
-                    (Bundling::Allowed, Part::Front)
-                }
-                true => (Bundling::Wanted, Part::Whole),
-            };
-        let (is_sampled, pool_entries) = (
-            pattern.is_none() && (!is_early || is_chunked),
-            Pool::capacity(part.of(pool_bytes - ceded_bytes).len()),
-        );
         let supply = match (input.is_read_once(), is_chunked) {
             (true, _) => Supply::Once,
             (false, true) => Supply::OnDemand,
             (false, false) => Supply::Arrays,
         };
+        let is_plain = reader.is_none() && pattern.is_none() && pool_bytes == job_config.staging_bytes();
+        let bundling =
+            if is_plain { halves::stance(context, (values, supply), *experience) } else { Bundling::Refused };
+        // One that may do with the front leaves the back as it is, so that steady rounds free and map nothing.
+        let needed = if bundling == Bundling::Refused { values - picked.values() } else { 0 };
+        let Ok(ceded_bytes) = Pool::cede((&region, pool_bytes), room.bytes_from_pool(tables), needed) else {
+            // The kernel keeps the pages, so the tables must do without that room. It is not asked again.
+            drop((reader, picked));
+            return Source::new(context, (round, input, may_start_early), pattern, (region, kept));
+        };
+        let part = if bundling == Bundling::Allowed { Part::Front } else { Part::Whole };
+        let own_bytes =
+            if bundling == Bundling::Refused { pool_bytes - ceded_bytes } else { part.of(pool_bytes).len() };
+        let (is_sampled, pool_entries) =
+            (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(own_bytes));
         let (partitioner, page_entries) =
             Partitioner::new(context, (values, supply), pattern, pool_entries, buffers);
         // For an only pass, reading the indices twice costs more than the plan's wait.
@@ -232,7 +230,7 @@ impl Source {
             source_report: None,
             is_early,
             neighbourhood: neighbourhood.next_round(),
-            link_is_slow: false,
+            experience: Experience { link_is_slow: false, ..*experience },
             forecast: std::mem::take(forecast),
             own: Own::default(),
             ceded_bytes,
@@ -275,11 +273,11 @@ impl Source {
             }
             return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
         }
-        if self.bundling == Bundling::Wanted && !context.is_planned {
+        if self.bundling == Bundling::Wanted {
             return Ok(false);
         }
         self.pool.prefault();
-        self.link_is_slow = !outbox.link.is_fast && context.topology().hosts() > 1;
+        self.experience.link_is_slow = !outbox.link.is_fast && context.topology().hosts() > 1;
         let mut worked = false;
         if self.lot.is_none() && (self.holds_input() || self.rest.is_some()) {
             let staged;
@@ -372,26 +370,45 @@ impl Source {
         }
     }
 
-    /// The plan has zones. If it has waited for that, it takes them, and leaves the back of its pool.
-    pub fn take_zones(
-        &mut self,
-        (context, zones): (&Context, &Zones),
-        region: &Arc<Region>,
-        kept: &Kept,
-    ) -> Result<(), Malformed> {
-        let passes = match (self.bundling, self.partitioner.passes()) {
-            (Bundling::Wanted, Some(passes)) => passes,
-            (Bundling::Allowed, _) => return Ok(()),
-            _ => return Err(Malformed("a plan with zones that this rank has refused")),
+    /// The plan has come. If it has waited for that, it takes its part of the pool, and the zones if there are any.
+    pub fn settle(&mut self, context: &Context, region: &Arc<Region>, kept: &Kept) -> Result<(), Malformed> {
+        let passes = self.partitioner.passes().filter(|_| self.bundling == Bundling::Wanted);
+        let part = passes.map(|passes| halves::planned(context, passes));
+        if context.zones.is_some() && self.bundling == Bundling::Refused {
+            return Err(Malformed("a plan with zones that this rank has refused"));
+        } else if context.zones.is_some() || part == Some(Part::Whole) {
+            region.lift_limit();
+            self.ceded_bytes = 0;
+        }
+        let (Some(part), Some(&Passes { written, scanned, .. })) = (part, passes) else { return Ok(()) };
+        let (pool_bytes, mut buffers) =
+            (context.settings.job_config.staging_bytes(), self.partitioner.swap_buffers(Vec::new()));
+        let page_entries = if let Some(zones) = &context.zones {
+            self.bundler = Some(Box::new(Bundler::new(context, zones, scanned, buffers)));
+            zoning::page_entries(context, zones.all.len() + zones.shape.width)
+        } else {
+            let entries = Pool::capacity(part.of(pool_bytes).len());
+            let (mut passes, page_entries) =
+                Passes::new(context, (written, Supply::Arrays), entries, &mut buffers);
+            passes.scanned = scanned;
+            self.partitioner = Partitioner::Passes(Box::new(passes));
+            page_entries
         };
-        self.pool = Pool::new(
-            (region.clone(), context.settings.job_config.staging_bytes(), Part::Front),
-            (zoning::page_entries(context, zones.all.len() + zones.shape.width), passes.written),
-            (kept.claims[Part::Front as usize].clone(), context.neighbours().len()),
-        );
-        let (scanned, buffers) = (passes.scanned, self.partitioner.swap_buffers(Vec::new()));
-        self.bundler = Some(Box::new(Bundler::new(context, zones, scanned, buffers)));
+        let readers = (kept.claims[part as usize].clone(), context.neighbours().len());
+        self.pool = Pool::new((region.clone(), pool_bytes, part), (page_entries, written), readers);
+        self.bundling = if part == Part::Front { Bundling::Allowed } else { Bundling::Refused };
         Ok(())
+    }
+
+    /// Gives up the memory of the back of the pool, if it does not need that. Says how much it is.
+    pub fn cede_back(&mut self, context: &Context, region: &Region) -> usize {
+        let back = Part::Back.of(context.settings.job_config.staging_bytes());
+        if self.bundling != Bundling::Allowed || !region.may_free_pages() || region.limit(back.start).is_err()
+        {
+            return 0;
+        }
+        self.ceded_bytes = back.len();
+        back.len()
     }
 
     /// Whether it has, or will have, tables that the merger must adopt before it adds anything.
@@ -437,13 +454,18 @@ impl Source {
                 sample,
                 exponents,
                 own_bytes: self.own.bytes() as u64,
+                values: self.partitioner.passes().map_or(0, |passes| passes.written as u64),
                 bundling: self.bundling,
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 pattern_version: PatternVersion::Mixed,
             });
         }
-        self.input.take_if(|_| until == context.sweeps());
+        let was_read_once =
+            self.input.take_if(|_| until == context.sweeps()).is_some_and(|it| it.is_read_once());
+        if let Some(passes) = self.partitioner.passes().filter(|_| was_read_once) {
+            self.experience.last_read_once = passes.written;
+        }
         if let Some(whole) = self.observer.sampler.take_if(|_| self.input.is_none()) {
             self.forecast.note(context.routes.tiling.layout(), whole);
         }
@@ -608,7 +630,7 @@ impl Source {
             self.bundler.map_or_else(|| self.partitioner.swap_buffers(Vec::new()), |it| it.into_buffers());
         (kept.buffers, kept.neighbourhood, kept.cutter) = (buffers, self.neighbourhood, self.cutter);
         self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
-        (kept.link_is_slow, kept.forecast) = (self.link_is_slow, self.forecast);
+        (kept.experience, kept.forecast) = (self.experience, self.forecast);
         self.pool.keep_claims(&mut kept.claims);
     }
 }

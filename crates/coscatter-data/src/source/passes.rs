@@ -115,7 +115,7 @@ impl Passes {
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles());
         let mut partitions = (table_bytes / PARTITION_BYTES).min(radix::MOST_PARTITIONS);
         let mut widest = (partitions as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
-        let mut capacity = (PASS_SHARE * pool_entries as f64) as usize;
+        let mut capacity = Passes::one_pass(pool_entries);
         let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
         let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
         let (is_on_demand, is_once) = (supply != Supply::Arrays, supply == Supply::Once);
@@ -159,6 +159,20 @@ impl Passes {
             checksum: None,
         };
         (passes, 1 << page_entries.ilog2())
+    }
+
+    /// The values that one pass takes in a pool of so many entries.
+    pub fn one_pass(pool_entries: usize) -> usize {
+        (PASS_SHARE * pool_entries as f64) as usize
+    }
+
+    /// An input with more values than this streams, whatever the link.
+    pub fn most_passes(pool_entries: usize) -> usize {
+        MOST_POOLS * Passes::one_pass(pool_entries)
+    }
+
+    pub fn is_coarse(&self) -> bool {
+        self.radix.is_coarse()
     }
 
     /// None if it must wait for the plan. While it `is_observed`, there can be none before it gives up pages.

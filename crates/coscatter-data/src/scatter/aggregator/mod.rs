@@ -6,9 +6,10 @@
 //! Invariant: a lap's records are made before any later lap's, but for streamed ones, which a merger takes at once.
 //! So what the oldest open lap of the whole job lacks never waits behind anything, and credit cannot deadlock.
 
+mod held;
 mod record;
 
-use crate::combine::Accumulator;
+use crate::combine::{Accumulator, NEW_SLOT_BYTES};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
@@ -18,6 +19,7 @@ use crate::flow::message::{Form, Header, Stage};
 use crate::flow::outbox::Outbox;
 use crate::flow::pace::Pace;
 use coscatter_base::Malformed;
+use held::{Held, Sums};
 use record::{Encoder, Job};
 
 /// Fewer entries are shorter as they are.
@@ -31,6 +33,9 @@ pub(super) struct Aggregator {
     /// A job's entries were lost for want of memory.
     has_failed: bool,
     encoder: Encoder,
+    held: Held,
+    /// What the held sums may take.
+    pub room_bytes: usize,
 }
 
 impl Aggregator {
@@ -42,16 +47,23 @@ impl Aggregator {
     ) -> Result<bool, ExchangeError> {
         let mut effort = 0;
         while effort < QUANTUM && !outbox.is_full() {
-            let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
-            let Some(mut job) = job.transpose()? else { break };
+            if self.job.is_none() {
+                self.job = self.next_job(context, (outbox, inboxes, accumulators))?;
+            }
+            let Some(mut job) = self.job.take() else { break };
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
-            if !outbox.has_room_for_turn(job.to.0) {
+            if !job.is_held && !outbox.has_room_for_turn(job.to.0) {
                 self.job = Some(job);
                 break;
             }
             outbox.lap_end = context.lap(turn.sweep).end;
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
+                let fits = |table: &mut Accumulator| self.held.bytes() + table.bytes() <= self.room_bytes;
+                if let Some(table) = job.table.take_if(|table| job.is_held && fits(table)) {
+                    self.held.put(turn, Sums { table, added: job.added }, accumulators);
+                    continue;
+                }
                 job.is_draining = !inbox.is_starved();
                 if !job.is_draining {
                     self.job = Some(job);
@@ -79,7 +91,7 @@ impl Aggregator {
     /// Whether the next quantum will add to the outbox, or will as soon as a source has sent its next list.
     pub fn has_more(&self, context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> bool {
         let is_under_way = self.job.is_some() || inboxes.is_starved();
-        !outbox.is_full() && (is_under_way || next_turn(context, outbox, inboxes).is_some())
+        !outbox.is_full() && (is_under_way || self.next_turn(context, outbox, inboxes).is_some())
     }
 
     /// Whether it has entries that the sources have counted, and that it has not delivered.
@@ -87,66 +99,110 @@ impl Aggregator {
         let has_entries = |inbox: &Inbox| inbox.first(u32::MAX).is_some_and(|turn| inbox.count(turn, 1) > 0);
         self.has_failed
             || self.job.is_some()
+            || self.held.bytes() > 0
             || [Stage::Relay, Stage::Gateway, Stage::Bundles]
                 .into_iter()
                 .any(|stage| has_entries(&inboxes[stage]))
     }
 
     pub fn bytes(&self) -> usize {
-        self.job.iter().flat_map(|job| &job.table).map(Accumulator::bytes).sum()
+        self.job.iter().flat_map(|job| &job.table).map(Accumulator::bytes).sum::<usize>() + self.held.bytes()
     }
 }
 
-/// The first bucket that can be sent, and whether it is streamed.
-fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((Turn, bool), Stage)> {
-    if inboxes.is_starved() || outbox.pace() == Pace::Wait {
-        return None;
-    }
-    // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
-    let relayed = &inboxes[Stage::Relay];
-    let relayed = relayed.first(u32::MAX).filter(|_| relayed.has_heard_all());
-    let tiles = || {
-        let inbox = Some(&inboxes[Stage::Gateway]).filter(|inbox| !inbox.is_empty())?;
-        let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
-        Some((inbox.first_whole(band_end)?, Stage::Gateway))
-    };
-    let bundles = || inboxes[Stage::Bundles].first(u32::MAX).map(|turn| ((turn, true), Stage::Bundles));
-    relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(tiles).or_else(bundles)
-}
-
-fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
-    let ((turn @ Turn { position, .. }, is_streamed), stage) = next_turn(context, outbox, inboxes)?;
-    Some(context.bucket(position).and_then(|bucket| {
-        // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
-        let fewest = FEWEST_ENCODED.min(bucket.width + 1);
-        let is_light = || {
-            let too_many = context.routes.overloading_entries(&bucket, context.topology().hosts());
-            too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
+impl Aggregator {
+    /// The first bucket that can be sent, and whether it is streamed.
+    fn next_turn(
+        &self,
+        context: &Context,
+        outbox: &Outbox,
+        inboxes: &Inboxes,
+    ) -> Option<((Turn, bool), Stage)> {
+        if inboxes.is_starved() || outbox.pace() == Pace::Wait {
+            return None;
+        }
+        // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
+        let relayed = &inboxes[Stage::Relay];
+        let relayed = relayed.first(u32::MAX).filter(|_| relayed.has_heard_all());
+        let tiles = || {
+            let inbox =
+                Some(&inboxes[Stage::Gateway]).filter(|it| !it.is_empty() || self.held.bytes() > 0)?;
+            let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
+            let held = self.held.first(inbox.until()).map(|turn| (turn, false));
+            Some((inbox.first_whole(band_end).into_iter().chain(held).min()?, Stage::Gateway))
         };
-        let is_raw = stage == Stage::Bundles
-            || (outbox.pace() == Pace::Raw && is_light())
-            || bucket.is_thin()
-            || inboxes[stage].count(turn, fewest) < fewest;
-        let header =
-            Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
-        let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
-        let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
-        // A relay has room for only one record from each source.
-        let is_tagged = outbox.dictionary.is_in_use
-            && !bucket.is_thin()
-            && (stage == Stage::Gateway || !is_raw)
-            && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
-        Ok(Job {
-            from,
-            to,
-            merger: bucket.merger,
-            header,
-            is_tagged,
-            slots: context.combining_slots(&bucket),
-            table: None,
-            usage,
-            added: 0,
-            is_draining: false,
-        })
-    }))
+        let bundles = || inboxes[Stage::Bundles].first(u32::MAX).map(|turn| ((turn, true), Stage::Bundles));
+        relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(tiles).or_else(bundles)
+    }
+
+    fn next_job(
+        &mut self,
+        context: &Context,
+        (outbox, inboxes, accumulators): (&Outbox, &Inboxes, &mut Accumulators),
+    ) -> Result<Option<Job>, Malformed> {
+        let Some(next @ ((turn, is_streamed), stage)) = self.next_turn(context, outbox, inboxes) else {
+            return Ok(None);
+        };
+        let mut job = new_job(context, outbox, inboxes, next)?;
+        if stage != Stage::Gateway {
+            return Ok(Some(job));
+        }
+        let is_wanted = is_streamed && self.room_bytes > 0 && job.slots > 0 && !outbox.dictionary.is_in_use;
+        let has_room = self.held.bytes() + job.slots * NEW_SLOT_BYTES <= self.room_bytes;
+        job.is_held = is_wanted && (has_room || self.held.has(turn));
+        if is_wanted
+            && !job.is_held
+            && let Some(rival) = self.held.rival(job.slots, |most| inboxes[stage].count(turn, most))
+        {
+            job = new_job(context, outbox, inboxes, ((rival, true), stage))?;
+        }
+        if let Some(Sums { table, added }) = self.held.take(job.from.1, accumulators) {
+            (job.table, job.added) = (Some(table), added);
+        }
+        if job.is_held || job.table.is_some() {
+            (job.header.form, job.usage) = (Form::Run, Use::Holding);
+        }
+        Ok(Some(job))
+    }
+}
+
+fn new_job(
+    context: &Context,
+    outbox: &Outbox,
+    inboxes: &Inboxes,
+    ((turn @ Turn { position, .. }, is_streamed), stage): ((Turn, bool), Stage),
+) -> Result<Job, Malformed> {
+    let bucket = context.bucket(position)?;
+    // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
+    let fewest = FEWEST_ENCODED.min(bucket.width + 1);
+    let is_light = || {
+        let too_many = context.routes.overloading_entries(&bucket, context.topology().hosts());
+        too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
+    };
+    let is_raw = stage == Stage::Bundles
+        || (outbox.pace() == Pace::Raw && is_light())
+        || bucket.is_thin()
+        || inboxes[stage].count(turn, fewest) < fewest;
+    let header =
+        Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
+    let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
+    let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
+    // A relay has room for only one record from each source.
+    let is_tagged = outbox.dictionary.is_in_use
+        && !bucket.is_thin()
+        && (stage == Stage::Gateway || !is_raw)
+        && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
+    Ok(Job {
+        from,
+        to,
+        merger: bucket.merger,
+        header,
+        is_tagged,
+        slots: if bucket.is_thin() { 0 } else { context.combining_slots(&bucket) },
+        table: None,
+        usage,
+        added: 0,
+        is_draining: false,
+        is_held: false,
+    })
 }

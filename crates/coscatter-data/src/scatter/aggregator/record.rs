@@ -34,6 +34,8 @@ pub(super) struct Job {
     /// The entries that are in the table, or without one in the sorter, and whether they are being drained.
     pub added: u64,
     pub is_draining: bool,
+    /// Whether its table is to wait for the next lot, unless it outgrows the room.
+    pub is_held: bool,
 }
 
 /// The buffers in which entries become merged records.
@@ -188,7 +190,7 @@ impl Job {
     ) -> Result<usize, ExchangeError> {
         let (turn, slots) = (self.from.1, self.slots);
         let room = slots / SLOTS_A_SORTED_ENTRY - sorter.entries().len();
-        if self.table.is_none() && inbox.count(turn, room + 1) > room {
+        if self.table.is_none() && (self.is_held || inbox.count(turn, room + 1) > room) {
             self.table.insert(accumulators.take(context, slots, self.usage)?).add(sorter.entries())?;
             sorter.clear();
         }
@@ -200,7 +202,7 @@ impl Job {
             {
                 table.add(entries)?;
                 count += entries.len();
-                self.is_draining = self.usage == Use::Combining && Accumulators::is_crowded(table);
+                self.is_draining = self.usage.may_be_crowded() && Accumulators::is_crowded(table);
             }
         } else {
             while let Some(entries) = inbox.take(context, turn, QUANTUM)? {

@@ -318,6 +318,7 @@ impl Running {
             (self.awaited, self.needs_plan) = (self.awaited - 1, self.needs_plan | source_report.needs_plan);
             self.plan.exponents.merge(source_report.exponents);
             self.plan.own_bytes = self.plan.own_bytes.max(source_report.own_bytes);
+            self.plan.values += source_report.values;
             self.plan.bundling = self.plan.bundling.max(source_report.bundling);
             self.members[0].is_idle = false;
             is_busy = true;

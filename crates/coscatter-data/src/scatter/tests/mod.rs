@@ -6,6 +6,7 @@ pub(crate) mod harness;
 pub mod hostile;
 mod lagging;
 mod local;
+mod long_inputs;
 mod on_demand;
 mod passes;
 mod rare_values;

@@ -69,7 +69,7 @@ fn start(job: Job, guess: fn(usize) -> usize, change: fn(&mut [Held; 2])) -> Run
     })
 }
 
-fn start_once(job: Job, change: fn(&mut Held)) -> Running {
+pub(super) fn start_once(job: Job, change: fn(&mut Held)) -> Running {
     Running::new(job, job.workspaces(), |rank| {
         let mut states = [job.input(rank), Held(Vec::new(), Vec::new())];
         change(&mut states[0]);
@@ -114,7 +114,7 @@ fn sums_of_such_an_input_whose_tables_would_not_fit_the_bound_are_packed_and_sta
     }
 }
 
-fn start_once_with_disks(job: Job) -> Running {
+pub(super) fn start_once_with_disks(job: Job) -> Running {
     let mut running = start_once(job, |_| {});
     running.members.iter_mut().for_each(|it| it.workspace.spill.has_disk = true);
     running

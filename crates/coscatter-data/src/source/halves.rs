@@ -1,0 +1,47 @@
+//! Which of a rank's pages its source takes. One that can do with the front half leaves the back to other stages: to the
+//! [`unbundler`](super::unbundler) if the round has zones, and else to the sums that the aggregator holds from lot to lot.
+
+use super::passes::{Passes, Supply};
+use super::pool::{Part, Pool};
+use super::zoning;
+use crate::flow::context::Context;
+use crate::plan::{Bundling, LinkSpeed};
+
+/// An input of less than one part in so many of the pool takes the front, and need not wait for a plan to know that.
+const SHORT_RATIO: usize = 16;
+
+/// What a source remembers for the choice.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Experience {
+    pub link_is_slow: bool,
+    /// The values of the last input that could be read only once.
+    pub last_read_once: usize,
+}
+
+fn entries(context: &Context) -> usize {
+    Pool::capacity(context.settings.job_config.staging_bytes())
+}
+
+/// What a source of so many `values` says before it has read them: it takes the front, waits for the plan, or takes all.
+pub(super) fn stance(context: &Context, (values, supply): (usize, Supply), past: Experience) -> Bundling {
+    let (all, fits) = (entries(context), Passes::one_pass);
+    let is_long = values > Passes::most_passes(all);
+    let may_gain = || values > fits(all) || zoning::shape(context).is_some();
+    match supply {
+        _ if context.topology().hosts() == 1 => Bundling::Refused,
+        Supply::Arrays if values < all / SHORT_RATIO => Bundling::Allowed,
+        Supply::Arrays if is_long || (!past.link_is_slow && may_gain()) => Bundling::Wanted,
+        Supply::OnDemand if is_long => Bundling::Allowed,
+        Supply::Once if !(fits(all / 2)..=fits(all)).contains(&past.last_read_once) => Bundling::Allowed,
+        _ => Bundling::Refused,
+    }
+}
+
+/// The part of a source that has waited for the plan. It leaves the back if it will stream, and there is a use for that.
+pub(super) fn planned(context: &Context, passes: &Passes) -> Part {
+    let is_open = context.budget.band == context.sweeps() && context.link == Some(LinkSpeed::Fast);
+    let streams =
+        passes.written > Passes::most_passes(entries(context)) || (is_open && passes.exceeds_pool());
+    let holds_sums = streams && !passes.is_coarse() && context.may_hold_sums();
+    if context.zones.is_some() || holds_sums { Part::Front } else { Part::Whole }
+}
