@@ -19,7 +19,7 @@ A round ends with its last host. The slow way takes as long as the fewest cores 
 The share is the scheduler's own account of the engine's thread, so it sees pinning, other programs and ranks that share cores alike.
 
 Rank 0 names the probe's end on the job's clock, and only what is echoed by then counts. Ranks that ran one after the other can't each claim the whole link.
-A shaper's burst of 128 kB, or of a millisecond, is a small part of the 2 MB that each rank must deliver. Noise only lowers the count, so the better of the last two probes stands, and a verdict turns only 25% beyond the crossing.
+A shaper's burst of 128 kB, or of a millisecond, is a small part of the 1.6 MB that each rank must deliver. That is 0.8 of the crossing's rate, since a probe on a simulated link of known rate counted 0.72 to 0.84 of it. Noise only lowers the count, so the better of the last two probes stands, and a verdict turns only 25% beyond the crossing.
 
 ## The crossing
 
@@ -44,7 +44,7 @@ The storm gains nothing from the fast way even on unthrottled links, and the sta
 
 ## What it costs
 
-A fast link ends a probe after 4 MB a rank. A slow one pays 8 ms for each try, and once more for what is on its way. Later probes take under 1% of the time.
+A fast link ends a probe after 3.2 MB a rank. A slow one pays 8 ms for each try, and once more for what is on its way. Later probes take under 1% of the time.
 A round with under 4,096 values a rank never probes, nor does a step. Hosts that are over about a millisecond apart can't open the probe's window in time, and count as slow.
 
 ## What failed

@@ -16,6 +16,8 @@ use std::time::Duration;
 const CROSSING_BYTES_PER_S: f64 = 250e6;
 /// The length of a probe among ranks that have a core each. A shaper's burst and the windows' first growth are small parts of it.
 const PROBE: Duration = Duration::from_millis(8);
+/// The part of it in which a link is full. The rest goes into opening the window, and into the last echoes.
+const FULL_SHARE: f64 = 0.8;
 /// A rank that gets less of a core is more likely to have been held up once than to be starved for good.
 const LEAST_SHARE: f32 = 1.0 / 16.0;
 /// A rank that delivers no more has had one packet answered at most.
@@ -101,7 +103,7 @@ pub struct Judge {
 
 impl Judge {
     /// What each rank must deliver in a probe, for the links to be at the crossing.
-    pub const CROSSING_BYTES: usize = (CROSSING_BYTES_PER_S * PROBE.as_nanos() as f64 / 1e9) as usize;
+    pub const CROSSING_BYTES: usize = (CROSSING_BYTES_PER_S * FULL_SHARE * PROBE.as_nanos() as f64 / 1e9) as usize;
     /// A rank that moves less takes about as long over that as a probe does.
     pub const LEAST_BYTES: u64 = 1 << 20;
     /// No probe is longer.

@@ -3,7 +3,6 @@
 use super::exponents::Exponents;
 use super::summary::Summary;
 use super::weights::Weights;
-use super::zones::Bundling;
 use super::{adaptive, dealt};
 use coscatter_base::{HotRange, JobConfig, Layout, LinkSpeed, Malformed, Policy, Rank, Topology};
 use serde::{Deserialize, Serialize};
@@ -35,6 +34,18 @@ pub struct Plan {
     /// How often a pattern has used it again.
     #[serde(skip)]
     pub uses: u64,
+}
+
+/// What a rank's source says to partitioning twice. Of several answers, the greatest counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bundling {
+    /// It leaves half of its pool to other stages.
+    #[default]
+    Allowed,
+    /// It waits for the plan before it takes any pages, and would gain.
+    Wanted,
+    /// It needs its whole pool.
+    Refused,
 }
 
 /// What the ranks' patterns are to do with a plan, and with all else that they remember.

@@ -8,7 +8,6 @@ use super::lane::Lane;
 use super::routes::Routes;
 use super::tiling::Tiling;
 use coscatter_base::{Host, Rank, Topology};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -16,18 +15,6 @@ use std::ops::Range;
 const MOST_TILES: usize = 256;
 /// With fewer tiles in a zone, a second partition costs more than the first saves.
 const FEWEST_TILES: usize = 4;
-
-/// What a rank's source says to partitioning twice. Of several answers, the greatest counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Bundling {
-    /// It leaves half of its pool to other stages.
-    #[default]
-    Allowed,
-    /// It waits for the plan before it takes any pages, and would gain.
-    Wanted,
-    /// It needs its whole pool.
-    Refused,
-}
 
 /// What is known of the zones before they are numbered.
 #[derive(Clone, Copy)]
