@@ -23,6 +23,8 @@ fn all_at_most(outcome: &Outcome, figure: &str, limit: f64) -> Vec<bool> {
     figures.iter().map(|&figure| figure <= limit).collect()
 }
 
+/// A probe of the links would send ten times the bytes of such a first step, and its skew would be taken for the plan's.
+const SLOW: &str = "LINKS=slow";
 /// Tidewater's ratios. The first step is the first large round, and the hot spot then jumps twice.
 const STORM: &str = "storm --writes 1e5 --cells 5e6 --warmup 0 --steps 3";
 
@@ -30,7 +32,7 @@ const STORM: &str = "storm --writes 1e5 --cells 5e6 --warmup 0 --steps 3";
 fn a_hot_shoreline_overloads_no_link_and_no_merger() {
     let _alone = alone();
     for (policy, holds) in [("adaptive", true), ("direct", false)] {
-        let outcome = bench("-n 256 --hosts 64", &format!("POLICY={policy}"), STORM);
+        let outcome = bench("-n 256 --hosts 64", &format!("POLICY={policy} {SLOW}"), STORM);
         assert_eq!(all_at_most(&outcome, "/links/received_skew", 1.15), [holds; 3], "{policy}");
         assert_eq!(all_at_most(&outcome, "/merger_skew", 1.25), [holds; 3], "{policy}");
     }
@@ -46,7 +48,7 @@ fn the_unmerged_entries_of_a_large_host_do_not_overload_its_hot_owner() {
 #[test]
 fn a_link_that_takes_the_copies_of_full_blocks_is_given_less_to_merge() {
     let _alone = alone();
-    let outcome = bench("-n 256 --hosts 64", "", "zipf --writes 1e5 --warmup 0 --steps 2");
+    let outcome = bench("-n 256 --hosts 64", SLOW, "zipf --writes 1e5 --warmup 0 --steps 2");
     // A plan that is blind to copies gives 1.23. The rest is cells with too few writers to gain by moving.
     assert_eq!(all_at_most(&outcome, "/links/received_skew", 1.18), [true; 2]);
 }

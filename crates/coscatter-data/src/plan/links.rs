@@ -103,7 +103,8 @@ pub struct Judge {
 
 impl Judge {
     /// What each rank must deliver in a probe, for the links to be at the crossing.
-    pub const CROSSING_BYTES: usize = (CROSSING_BYTES_PER_S * FULL_SHARE * PROBE.as_nanos() as f64 / 1e9) as usize;
+    pub const CROSSING_BYTES: usize =
+        (CROSSING_BYTES_PER_S * FULL_SHARE * PROBE.as_nanos() as f64 / 1e9) as usize;
     /// A rank that moves less takes about as long over that as a probe does.
     pub const LEAST_BYTES: u64 = 1 << 20;
     /// No probe is longer.
