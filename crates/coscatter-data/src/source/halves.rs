@@ -18,26 +18,49 @@ pub(super) struct Experience {
     pub last_read_once: usize,
 }
 
+/// What a source has of the pool.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    Whole,
+    Front,
+    /// Nothing, until the plan has come.
+    Undecided,
+    /// All, until its first pass has counted the writes that are made on demand.
+    Uncounted,
+    /// They were many. It takes the front once all its pages have come back.
+    Retreating,
+}
+
+impl Claim {
+    pub fn bundling(self) -> Bundling {
+        match self {
+            Claim::Front => Bundling::Allowed,
+            Claim::Undecided => Bundling::Wanted,
+            Claim::Whole | Claim::Uncounted | Claim::Retreating => Bundling::Refused,
+        }
+    }
+}
+
 fn entries(context: &Context) -> usize {
     Pool::capacity(context.settings.job_config.staging_bytes())
 }
 
-/// What a source of so many `values` says before it has read them: it takes the front, waits for the plan, or takes all.
-pub(super) fn stance(context: &Context, (values, supply): (usize, Supply), past: Experience) -> Bundling {
+/// That of a source of so many `values`, before it has read them.
+pub(super) fn claim(context: &Context, (values, supply): (usize, Supply), past: Experience) -> Claim {
     let (all, fits) = (entries(context), Passes::one_pass);
     let is_long = values > Passes::most_passes(all);
     let may_gain = || values > fits(all) || zoning::shape(context).is_some();
     match supply {
-        _ if context.topology().hosts() == 1 => Bundling::Refused,
-        Supply::Arrays if values < all / SHORT_RATIO => Bundling::Allowed,
-        Supply::Arrays if is_long || (!past.link_is_slow && may_gain()) => Bundling::Wanted,
-        Supply::OnDemand if is_long => Bundling::Allowed,
-        Supply::Once if !(fits(all / 2)..=fits(all)).contains(&past.last_read_once) => Bundling::Allowed,
-        _ => Bundling::Refused,
+        _ if context.topology().hosts() == 1 => Claim::Whole,
+        Supply::Arrays if values < all / SHORT_RATIO => Claim::Front,
+        Supply::Arrays if is_long || (!past.link_is_slow && may_gain()) => Claim::Undecided,
+        Supply::Once if !(fits(all / 2)..=fits(all)).contains(&past.last_read_once) => Claim::Front,
+        Supply::OnDemand => Claim::Uncounted,
+        _ => Claim::Whole,
     }
 }
 
-/// The part of a source that has waited for the plan. It leaves the back if it will stream, and there is a use for that.
+/// The part of a source that knows the plan and its input's size. It leaves the back if it will stream, and there is a use for that.
 pub(super) fn planned(context: &Context, passes: &Passes) -> Part {
     let is_open = context.budget.band == context.sweeps() && context.link == Some(LinkSpeed::Fast);
     let streams =

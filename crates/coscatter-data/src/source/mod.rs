@@ -60,7 +60,7 @@ use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, 
 use coscatter_os::Region;
 use early::Neighbourhood;
 use forecast::Forecast;
-use halves::Experience;
+use halves::{Claim, Experience};
 use input::Observer;
 use lender::Lender;
 use own::{Leftovers, Own, Picked, Reader, Room};
@@ -143,7 +143,7 @@ pub(crate) struct Source {
     /// If most of an array's or a callback's writes are its own.
     reader: Option<Box<Reader>>,
     partitioner: Partitioner,
-    bundling: Bundling,
+    claim: Claim,
     /// It takes the partitioner's place if the plan has zones.
     bundler: Option<Box<Bundler>>,
     pool: Pool,
@@ -194,25 +194,25 @@ impl Source {
             (false, false) => Supply::Arrays,
         };
         let is_plain = reader.is_none() && pattern.is_none() && pool_bytes == job_config.staging_bytes();
-        let bundling =
-            if is_plain { halves::stance(context, (values, supply), *experience) } else { Bundling::Refused };
+        let claim =
+            if is_plain { halves::claim(context, (values, supply), *experience) } else { Claim::Whole };
+        let takes_all = claim.bundling() == Bundling::Refused;
         // One that may do with the front leaves the back as it is, so that steady rounds free and map nothing.
-        let needed = if bundling == Bundling::Refused { values - picked.values() } else { 0 };
+        let needed = if takes_all { values - picked.values() } else { 0 };
         let Ok(ceded_bytes) = Pool::cede((&region, pool_bytes), room.bytes_from_pool(tables), needed) else {
             // The kernel keeps the pages, so the tables must do without that room. It is not asked again.
             drop((reader, picked));
             return Source::new(context, (round, input, may_start_early), pattern, (region, kept));
         };
-        let part = if bundling == Bundling::Allowed { Part::Front } else { Part::Whole };
-        let own_bytes =
-            if bundling == Bundling::Refused { pool_bytes - ceded_bytes } else { part.of(pool_bytes).len() };
+        let part = if claim == Claim::Front { Part::Front } else { Part::Whole };
+        let own_bytes = if takes_all { pool_bytes - ceded_bytes } else { part.of(pool_bytes).len() };
         let (is_sampled, pool_entries) =
             (pattern.is_none() && (!is_early || is_chunked), Pool::capacity(own_bytes));
         let (partitioner, page_entries) =
             Partitioner::new(context, (values, supply), pattern, pool_entries, buffers);
         // For an only pass, reading the indices twice costs more than the plan's wait.
         let exceeds_pool = !is_chunked && partitioner.passes().is_some_and(Passes::exceeds_pool);
-        let is_scanned = exceeds_pool || bundling == Bundling::Wanted;
+        let is_scanned = exceeds_pool || claim == Claim::Undecided;
         let (is_early, is_sampled) = (is_early && !is_scanned, is_sampled || is_scanned);
         let mut exponents = scan::glance(input.writes().values);
         reader.iter().for_each(|reader| exponents.add_all(&reader.extremes()));
@@ -236,7 +236,7 @@ impl Source {
             ceded_bytes,
             reader,
             partitioner,
-            bundling,
+            claim,
             bundler: None,
             pool: Pool::new(
                 (region, pool_bytes, part),
@@ -273,7 +273,7 @@ impl Source {
             }
             return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
         }
-        if self.bundling == Bundling::Wanted {
+        if self.claim == Claim::Undecided {
             return Ok(false);
         }
         self.pool.prefault();
@@ -335,6 +335,9 @@ impl Source {
             let rest = self.rest.take_if(|_| self.own.reserve_page(context, &mut self.pool));
             return Ok((rest.is_some(), rest));
         };
+        if self.claim == Claim::Retreating {
+            return Ok((false, None));
+        }
         if let (Some(bundler), Some(zones)) = (&mut self.bundler, &context.zones) {
             let tools = &mut bundler::Tools { pool: &mut self.pool, lender: &mut self.lender, outbox, tally };
             return bundler.work((context, zones), &input.writes(), tools);
@@ -370,41 +373,45 @@ impl Source {
         }
     }
 
-    /// The plan has come. If it has waited for that, it takes its part of the pool, and the zones if there are any.
+    /// Takes its part of the pool, once it has the plan and knows its input's size. It takes the zones too, if it has waited for them.
     pub fn settle(&mut self, context: &Context, region: &Arc<Region>, kept: &Kept) -> Result<(), Malformed> {
-        let passes = self.partitioner.passes().filter(|_| self.bundling == Bundling::Wanted);
-        let part = passes.map(|passes| halves::planned(context, passes));
-        if context.zones.is_some() && self.bundling == Bundling::Refused {
+        if context.zones.is_some() && self.claim.bundling() == Bundling::Refused {
             return Err(Malformed("a plan with zones that this rank has refused"));
-        } else if context.zones.is_some() || part == Some(Part::Whole) {
+        }
+        let passes = if let Partitioner::Passes(it) = &mut self.partitioner { Some(it) } else { None };
+        let is_counted = passes.as_ref().is_some_and(|it| it.is_between_passes()) && self.input.is_some();
+        let is_due = self.claim == Claim::Undecided || (self.claim == Claim::Uncounted && is_counted);
+        let passes = passes.filter(|_| is_due || self.claim == Claim::Retreating);
+        let part = passes.as_ref().map(|passes| halves::planned(context, passes));
+        if context.zones.is_some() || (self.claim == Claim::Undecided && part == Some(Part::Whole)) {
             region.lift_limit();
             self.ceded_bytes = 0;
         }
-        let (Some(part), Some(&Passes { written, scanned, .. })) = (part, passes) else { return Ok(()) };
-        let (pool_bytes, mut buffers) =
-            (context.settings.job_config.staging_bytes(), self.partitioner.swap_buffers(Vec::new()));
-        let page_entries = if let Some(zones) = &context.zones {
-            self.bundler = Some(Box::new(Bundler::new(context, zones, scanned, buffers)));
-            zoning::page_entries(context, zones.all.len() + zones.shape.width)
-        } else {
-            let entries = Pool::capacity(part.of(pool_bytes).len());
-            let (mut passes, page_entries) =
-                Passes::new(context, (written, Supply::Arrays), entries, &mut buffers);
-            passes.scanned = scanned;
-            self.partitioner = Partitioner::Passes(Box::new(passes));
-            page_entries
-        };
+        let (Some(part), Some(passes)) = (part, passes) else { return Ok(()) };
+        if self.claim != Claim::Undecided && (part == Part::Whole || self.pool.bytes() > 0) {
+            self.claim = if part == Part::Whole { Claim::Whole } else { Claim::Retreating };
+            return Ok(());
+        }
+        let mut page_entries = self.pool.page_entries() as usize;
+        if let Some(zones) = &context.zones {
+            let buffers = passes.swap_buffers(Vec::new());
+            self.bundler = Some(Box::new(Bundler::new(context, zones, passes.scanned, buffers)));
+            page_entries = zoning::page_entries(context, zones.all.len() + zones.shape.width);
+        } else if part == Part::Front {
+            passes.halve();
+            page_entries = radix::BUFFER_ENTRIES.max(page_entries / 2);
+        }
+        let place = (region.clone(), context.settings.job_config.staging_bytes(), part);
         let readers = (kept.claims[part as usize].clone(), context.neighbours().len());
-        self.pool = Pool::new((region.clone(), pool_bytes, part), (page_entries, written), readers);
-        self.bundling = if part == Part::Front { Bundling::Allowed } else { Bundling::Refused };
+        self.pool = Pool::new(place, (page_entries, passes.written), readers);
+        self.claim = if part == Part::Front { Claim::Front } else { Claim::Whole };
         Ok(())
     }
 
     /// Gives up the memory of the back of the pool, if it does not need that. Says how much it is.
     pub fn cede_back(&mut self, context: &Context, region: &Region) -> usize {
         let back = Part::Back.of(context.settings.job_config.staging_bytes());
-        if self.bundling != Bundling::Allowed || !region.may_free_pages() || region.limit(back.start).is_err()
-        {
+        if self.claim != Claim::Front || !region.may_free_pages() || region.limit(back.start).is_err() {
             return 0;
         }
         self.ceded_bytes = back.len();
@@ -455,7 +462,7 @@ impl Source {
                 exponents,
                 own_bytes: self.own.bytes() as u64,
                 values: self.partitioner.passes().map_or(0, |passes| passes.written as u64),
-                bundling: self.bundling,
+                bundling: self.claim.bundling(),
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 pattern_version: PatternVersion::Mixed,

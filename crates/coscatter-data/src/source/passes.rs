@@ -171,6 +171,16 @@ impl Passes {
         MOST_POOLS * Passes::one_pass(pool_entries)
     }
 
+    /// Whether it has read its input once, and has yet to begin the next pass.
+    pub fn is_between_passes(&self) -> bool {
+        self.pass.is_none() && self.count > 0
+    }
+
+    /// Later passes have only half of the pool.
+    pub fn halve(&mut self) {
+        self.capacity /= 2;
+    }
+
     pub fn is_coarse(&self) -> bool {
         self.radix.is_coarse()
     }

@@ -1,7 +1,7 @@
 //! A host holds its sums from lot to lot, so the entries that it sends follow the distinct cells.
 
 use super::harness::{Job, Link};
-use super::on_demand::start_once;
+use super::on_demand::{start, start_once};
 use super::{USUAL, total};
 use coscatter_base::{Durability, Policy, Stats, mix};
 
@@ -27,6 +27,12 @@ fn each_cell_crosses_a_slow_link_once_however_long_the_input_is() {
 #[test]
 fn so_it_does_from_an_input_that_is_read_once() {
     let stats = start_once(Job { writes: |_| 200_000, ..LONG }, |_| {}).finish().0;
+    assert!(sent(&stats) <= ONCE_EACH, "{stats:?}");
+}
+
+#[test]
+fn and_from_writes_that_are_made_on_demand_however_few_were_expected() {
+    let stats = start(LONG, |_| 1000, |_| {}).finish().0;
     assert!(sent(&stats) <= ONCE_EACH, "{stats:?}");
 }
 
@@ -77,6 +83,10 @@ fn any_long_input_ends_with_the_right_answer_whatever_part_of_its_sums_fits() {
             seed,
             ..LONG
         };
-        if pick(7, 3) == 0 { start_once(job, |_| {}) } else { job.start() }.finish();
+        match pick(7, 3) {
+            0 => start_once(job, |_| {}).finish(),
+            1 => start(job, |count| count, |_| {}).finish(),
+            _ => job.start().finish(),
+        };
     }
 }

@@ -55,7 +55,7 @@ impl Input for Chunked {
     }
 }
 
-fn start(job: Job, guess: fn(usize) -> usize, change: fn(&mut [Held; 2])) -> Running {
+pub(super) fn start(job: Job, guess: fn(usize) -> usize, change: fn(&mut [Held; 2])) -> Running {
     Running::new(job, job.workspaces(), |rank| {
         let mut states = [job.input(rank), job.input(rank)];
         change(&mut states);
