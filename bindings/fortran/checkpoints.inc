@@ -46,5 +46,7 @@ GENERIC(coscatter_restore)
 END_GENERIC
 #endif
 
+#include "records.inc"
+
 #undef ANY_TYPE
 #undef ITEMS

@@ -46,6 +46,12 @@
 !>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
 !> coscatter_allreduce(world, op, values [, tag, deadline, stat])
 !>     Collective. Replaces a scalar, or each item of an array, with the result over all ranks.
+!> coscatter_exchange(world, ranks, items, arrived [, among, tag, deadline, stat])
+!> coscatter_allgather(world, items, arrived [, tag, deadline, stat])
+!>     Collective. The items are like a checkpoint's, and `among` is a halo. `arrived` is a coscatter_arrived, which has a `count`
+!>     and counts(0:size-1). coscatter_take(arrived, items [, stat]) moves its records into an array of just so many.
+!> coscatter_broadcast(world, root, items [, tag, deadline, stat])
+!>     Collective. Replaces a scalar or an array, of any type without pointers or allocatables, with that of `root`.
 !> coscatter_pattern_new(world, layout, cells, pattern [, first_index, stat])
 !>     Prepares indices that stay, and are not needed afterwards. Not collective. coscatter_free releases the pattern,
 !>     and coscatter_pattern_bytes(pattern) is its size.
@@ -66,7 +72,8 @@
 !> coscatter_halo_wait(pending, field [, field2, ... field9, deadline, stat]), coscatter_halo_resume(halo, field [, ...])
 !>     Change the fields by a round that was begun, or left in doubt.
 !> coscatter_step_begin(world, step [, stat]), coscatter_step_commit(step [, deadline, stat])
-!>     Collective. The calls of halos and the allreduces between them are one round. `step` is a coscatter_step.
+!>     Collective. The calls of halos, the allreduces and the calls that move records between them are one round.
+!>     `step` is a coscatter_step.
 !>     coscatter_step_abandon(step, why [, stat]) fails it instead.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
@@ -104,6 +111,7 @@ module coscatter
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free
+  use coscatter_records, only: coscatter_arrived, coscatter_free
   use coscatter_rounds
   use coscatter_steps
   use coscatter_local_f32

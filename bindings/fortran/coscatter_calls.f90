@@ -6,6 +6,7 @@ module coscatter_calls
   use coscatter_halos
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, scatter_from, c_chunk_add
   use coscatter_patterns
+  use coscatter_records, only: coscatter_arrived, exchange_records, allgather_records, take_records, broadcast_bytes
   implicit none
 
   character(*), parameter, private :: TRANSPOSED = 'a table lies the wrong way: it must be (k, n) for n cells, as they lie'

@@ -19,8 +19,8 @@ module coscatter_checkpoints
     type(coscatter_commit) :: rounds(64)
   end type
 
-  character(*), parameter, private :: UNFIT = 'an array is polymorphic, a pointer to a component, or a transpose: '// &
-                                              'pass a copy, or within `type is` a section, as in items(:)'
+  character(*), parameter :: UNFIT_ITEMS = 'an array is polymorphic, a pointer to a component, or a transpose: '// &
+                                           'pass a copy, or within `type is` a section, as in items(:)'
 
   interface
     ! These two are in descriptors.c.
@@ -86,7 +86,7 @@ contains
     call describe(rounds, storage_size(rounds, c_size_t)/8, COSCATTER_I64, named)
     call describe_items(items, given, count, item_bytes)
     if (named%is_lost .or. given%is_lost) then
-      status = c_refuse_with(world%handle, c_null_ptr, c_text(UNFIT), options)
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(UNFIT_ITEMS), options)
     else
       call pack_row(named)
       call pack_row(given)
@@ -142,7 +142,7 @@ contains
     integer(c_size_t) :: count, item_bytes
     call describe_items(items, room, count, item_bytes)
     if (room%is_lost) then
-      status = c_usage_error(c_text(UNFIT))
+      status = c_usage_error(c_text(UNFIT_ITEMS))
       return
     end if
     call pack_output(room)

@@ -135,6 +135,14 @@ void coscatter_fortran_pack(argument *it) {
     if (it->row) copy(it, false);
 }
 
+/* Fills an array from a row of as many items. */
+void coscatter_fortran_fill(const argument *it, char *row) {
+    argument from_row = *it;
+    from_row.row = row;
+    if (!it->is_dense) copy(&from_row, true);
+    else if (it->count > 0) memcpy(it->first, row, it->count * it->item_bytes);
+}
+
 bool coscatter_is_in_result(const void *place);
 
 /* The same for an array that a call writes to. A part of a result's own block gets no copy, so that the library sees

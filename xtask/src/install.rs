@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other. The Fortran compiler also gets the C file, which needs its own header.
-const FORTRAN_SOURCES: [&str; 17] = [
+const FORTRAN_SOURCES: [&str; 18] = [
     "descriptors.c",
     "coscatter_c.f90",
     "coscatter_base.f90",
@@ -18,6 +18,7 @@ const FORTRAN_SOURCES: [&str; 17] = [
     "coscatter_arguments.F90",
     "coscatter_halos.f90",
     "coscatter_checkpoints.f90",
+    "coscatter_records.f90",
     "coscatter_calls.f90",
     "coscatter_rounds.F90",
     "coscatter_bodies.F90",

@@ -53,6 +53,9 @@ typedef struct coscatter_pending_halo coscatter_pending_halo;
 // An open round. It is released by coscatter_wait, and in no other way.
 typedef struct coscatter_pending coscatter_pending;
 
+// What holds the memory of some coscatter_records.
+typedef struct coscatter_records_owner coscatter_records_owner;
+
 // The result of a committed round.
 typedef struct coscatter_result coscatter_result;
 
@@ -226,6 +229,18 @@ typedef int (*coscatter_allgather)(void *context, const void *mine, void *all, s
 
 // Gives `out` the writes of the items from `start` up to but not including `end`. Anything but 0 fails the round.
 typedef int (*coscatter_callback)(void *context, size_t start, size_t end, struct coscatter_chunk *out);
+
+// The records that a call has brought. They are yours to read and change, until coscatter_records_free.
+typedef struct coscatter_records {
+    // Those of rank 0 come first, and each rank's are in the order that it gave. They are aligned to 16 bytes.
+    void *items;
+    // How many there are.
+    size_t count;
+    // How many came from each rank.
+    const uint64_t *counts;
+    // The library's.
+    struct coscatter_records_owner *owner;
+} coscatter_records;
 
 // This rank's part of a result.
 typedef struct coscatter_block {
@@ -852,6 +867,40 @@ coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern
 // Releases a pattern.
 void coscatter_pattern_free(struct coscatter_pattern *pattern);
 
+// Collective: sends each of the `items`, of `item_bytes` each, to the rank at the same place in `ranks`, and gives those
+// that were sent to this one. It is MPI_Alltoallv, with no counts to trade first, and the items need not be sorted.
+// It is one round, or a part of the open step, and stores nothing. Of `options` it takes the tag and the deadline.
+//
+// `among` may be NULL. If all ranks give a halo, each may send only to itself and to its neighbours in that, and
+// in a step waits only for those. After COSCATTER_IN_DOUBT, make the same call again at once: it then waits for that round.
+coscatter_status coscatter_exchange(const struct coscatter_world *world,
+                                    const struct coscatter_halo *among,
+                                    struct coscatter_array ranks,
+                                    const void *items,
+                                    size_t item_bytes,
+                                    const struct coscatter_options *options,
+                                    struct coscatter_records *arrived);
+
+// Collective: gives every rank the `items` of all. Ranks may differ in `count`. The rest is as for coscatter_exchange.
+coscatter_status coscatter_allgather_items(const struct coscatter_world *world,
+                                           const void *items,
+                                           size_t count,
+                                           size_t item_bytes,
+                                           const struct coscatter_options *options,
+                                           struct coscatter_records *arrived);
+
+// Releases the memory of some records, and leaves none in `records`. That may be NULL, or all zeros.
+void coscatter_records_free(struct coscatter_records *records);
+
+// Collective: replaces so many `bytes` of `data` with those of `root`. It is one round, or a part of the open step, and
+// stores nothing. Of `options` it takes the tag and the deadline. After an error `data` may hold anything, except on the
+// root. But if the call was in doubt, and coscatter_outcome then says that it committed, `data` is whole.
+coscatter_status coscatter_broadcast(const struct coscatter_world *world,
+                                     int32_t root,
+                                     void *data,
+                                     size_t bytes,
+                                     const struct coscatter_options *options);
+
 // Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
 // If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.
 coscatter_status coscatter_local(const struct coscatter_result *result,
@@ -990,7 +1039,7 @@ coscatter_status coscatter_begin_refusal(const struct coscatter_world *world,
 
 // Collective: opens a step, and returns at once. The whole step is one round.
 //
-// Until its commit, each call of a halo and each coscatter_allreduce of this rank belongs to it. Such a call waits only for the
+// Until its commit, each call of a halo, allreduce, exchange, broadcast and allgather of this rank belongs to it. Such a call waits only for the
 // ranks whose values it needs, and gives complete, exact values at once. They are not yet committed, however: if the step
 // fails, another rank may never get its own. So after COSCATTER_STEP_FAILED, put the fields back as they were before the
 // step, and make it again. Any other collective call gives COSCATTER_USAGE meanwhile.

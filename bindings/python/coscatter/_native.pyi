@@ -158,6 +158,21 @@ class World:
         outside: _Outside = None,
     ) -> NDArray[Any]: ...
     def allreduce(self, op: _Op, values: ArrayLike, *, tag: int | None = None, deadline: float | None = None) -> Any: ...
+    def exchange(
+        self,
+        ranks: ArrayLike,
+        items: ArrayLike,
+        *,
+        among: Halo | None = None,
+        tag: int | None = None,
+        deadline: float | None = None,
+    ) -> tuple[NDArray[Any], NDArray[np.int64]]: ...
+    def allgather(
+        self, items: ArrayLike, *, tag: int | None = None, deadline: float | None = None
+    ) -> tuple[NDArray[Any], NDArray[np.int64]]: ...
+    def broadcast(
+        self, data: ArrayLike | None, root: int | None = None, *, tag: int | None = None, deadline: float | None = None
+    ) -> Any: ...
     def step(self, *, deadline: float | None = None) -> Step: ...
     def checkpoint(
         self, tag: int, rounds: Iterable[Scattered | Commit | int], items: ArrayLike, *, deadline: float | None = None

@@ -52,10 +52,15 @@ impl<'py> Array<'py> {
 
     /// Like `new`, for integers of any shape.
     pub fn of_indices(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
-        let indices = Array::new(given, "cells")?;
+        Array::of_integers(given, "cells")
+    }
+
+    /// The same for an argument of another name.
+    pub fn of_integers(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Array<'py>> {
+        let indices = Array::new(given, name)?;
         if indices.item != Item::Plain(indices.ty) {
             let found = shown(&dtype_of(given.py(), indices.item))?;
-            return Err(usage(format!("cells has dtype {found}, but indices are integers")));
+            return Err(usage(format!("{name} has dtype {found}, but indices are integers")));
         }
         if indices.ty.is_float() && indices.array.is_empty() {
             // NumPy takes an empty list for floats, but a rank may well have no writes.
@@ -63,7 +68,7 @@ impl<'py> Array<'py> {
         }
         if indices.ty.is_float() {
             let found = shown(&indices.array.dtype())?;
-            return Err(usage(format!("cells has dtype {found}, but indices are integers")));
+            return Err(usage(format!("{name} has dtype {found}, but indices are integers")));
         }
         Ok(indices)
     }

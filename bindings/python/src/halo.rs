@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 /// It changes the fields only if it raises nothing, so outside a step a call that failed can be made again.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Halo {
-    halo: coscatter::Halo,
+    pub halo: coscatter::Halo,
     /// The world's.
     deadline: Option<Duration>,
     left: Arc<Left>,

@@ -22,6 +22,7 @@ mod pattern;
 mod pending;
 mod pinned;
 mod read_only;
+mod records;
 mod results;
 mod round;
 mod single_value;

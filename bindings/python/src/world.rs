@@ -14,6 +14,7 @@ use crate::on_demand::OnDemand;
 use crate::output::Output;
 use crate::pattern::Pattern;
 use crate::pending::Pending;
+use crate::records;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call, Keywords};
 use crate::step::Step;
@@ -332,10 +333,58 @@ impl World {
         self.unless_refused(op.py(), keywords, || allreduce(&world, op, values, keywords))?
     }
 
+    /// Collective: sends each row of `items` to the rank at the same place in `ranks`. It gives the rows that were sent to this
+    /// rank, in the order of their senders, and how many came from each. They may have any dtype, which all ranks must share.
+    ///
+    /// It is one round, or a part of the open step, and stores nothing. If all ranks give a halo as `among`, each may send only
+    /// to itself and to its neighbours in that, and in a step waits only for those.
+    /// After InDoubt or Ctrl-C, make the same call again at once: it then waits for that round.
+    #[pyo3(signature = (ranks, items, *, among = None, tag = None, deadline = None))]
+    fn exchange<'py>(
+        &self,
+        ranks: Argument<'_, 'py>,
+        items: Argument<'_, 'py>,
+        among: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (world, keywords) = (self.joined()?, Keywords { tag, deadline, ..Keywords::default() });
+        self.unless_refused(items.py(), keywords, || {
+            records::exchange(&world, [ranks, items], among, keywords)
+        })?
+    }
+
+    /// Collective: gives every rank the rows of all ranks' `items`, in order, and how many each gave. A number is one row.
+    /// The rest is as for `exchange`.
+    #[pyo3(signature = (items, *, tag = None, deadline = None))]
+    fn allgather<'py>(
+        &self,
+        items: Argument<'_, 'py>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (world, keywords) = (self.joined()?, Keywords { tag, deadline, ..Keywords::default() });
+        self.unless_refused(items.py(), keywords, || records::allgather(&world, items, keywords))?
+    }
+
+    /// Collective: gives every rank the `data` of `root`, which is rank 0 by default: an array of any dtype and shape, a number
+    /// or bytes. What other ranks pass is ignored, and may be None. The rest is as for `exchange`.
+    #[pyo3(signature = (data, root = None, *, tag = None, deadline = None))]
+    fn broadcast<'py>(
+        &self,
+        data: Argument<'_, 'py>,
+        root: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (world, keywords) = (self.joined()?, Keywords { tag, deadline, ..Keywords::default() });
+        self.unless_refused(data.py(), keywords, || records::broadcast(&world, data, root, keywords))?
+    }
+
     /// Collective: opens a step, for a `with` block whose end commits it. The whole step is one round.
     ///
-    /// Each call of a halo and each `allreduce` of this rank belongs to it meanwhile. Such a call waits only for the ranks whose
-    /// values it needs, and gives complete, exact values at once. They are not yet committed, however: if the step fails,
+    /// Each call of a halo, `allreduce`, `exchange`, `broadcast` and `allgather` of this rank belongs to it meanwhile. Such a call
+    /// waits only for the ranks whose values it needs, and gives complete, exact values at once. They are not yet committed, however: if the step fails,
     /// another rank may never get its own. So after StepFailed, put the fields back as they were before the step, and make it again.
     /// Any other collective call raises UsageError meanwhile. The `deadline` is that of the commit.
     #[pyo3(signature = (*, deadline = None))]

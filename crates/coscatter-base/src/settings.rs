@@ -269,6 +269,11 @@ impl JobConfig {
         (self.share(CREDIT) / 64).clamp(4 << 10, 256 << 10)
     }
 
+    /// The same for a rank that trades records with so many `peers`. Four parts for each fit the share for credit.
+    pub fn shared_part_bytes(&self, peers: usize) -> usize {
+        (self.letter_part_bytes() * 16 / peers.max(16)).max(512)
+    }
+
     /// What long turns take of the share for credit: the messages that a rank has admitted, and up to half for its merger's batch.
     pub fn long_turn_bytes(&self) -> usize {
         2 * self.share(1).max(self.ask_bytes())

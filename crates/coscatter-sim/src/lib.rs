@@ -18,6 +18,7 @@ mod nemesis;
 mod net;
 mod on_demand;
 mod patterns;
+mod records;
 mod reference;
 mod restores;
 mod scenario;

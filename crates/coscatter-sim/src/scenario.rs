@@ -102,6 +102,9 @@ pub struct Options {
     /// Makes half of the rounds steps of halos and allreduces, and a quarter lone halos
     #[arg(long)]
     pub steps: bool,
+    /// The same, but half of those calls are exchanges of records, allgathers and broadcasts
+    #[arg(long)]
+    pub records: bool,
     /// Has most callers make their writes on demand, with delays
     #[arg(long)]
     pub on_demand: bool,
@@ -200,6 +203,7 @@ pub struct Scenario {
     pub has_patterns: bool,
     pub has_halos: bool,
     pub has_steps: bool,
+    pub has_records: bool,
     pub read_once: bool,
     pub defers: bool,
     pub several_boxes: bool,
@@ -271,7 +275,8 @@ impl Scenario {
             more_operations: options.more_operations,
             has_patterns: options.patterns,
             has_halos: options.halos,
-            has_steps: options.steps,
+            has_steps: options.steps || options.records,
+            has_records: options.records,
             read_once: options.read_once,
             defers: options.deferred,
             several_boxes: options.several_boxes,

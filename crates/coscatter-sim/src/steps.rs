@@ -2,13 +2,14 @@
 
 use crate::agenda::Draw;
 use crate::halos::{Fields, Kept, Mesh, Values};
+use crate::records::{Loan, Shipping};
 use crate::reference::{self, Batch};
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
 use coscatter_base::{Rank, Round, Spec, mix};
 use coscatter_core::halo::{Halo, Update};
 use coscatter_core::node::{Call, InStep};
-use coscatter_core::step::{Delivery, Exchange};
+use coscatter_core::step::{Delivery, Exchange, Step};
 use fastrand::Rng;
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -23,9 +24,22 @@ enum Task {
     Halo(u64, Mesh, Vec<Fields>),
     /// Each rank's bits, and the totals.
     Allreduce(Spec, Vec<Vec<u64>>, Vec<u64>),
+    Records(Shipping),
+}
+
+/// What a rank keeps of a call until it is delivered.
+enum Held {
+    Halo(Rc<Halo>),
+    Loan(Loan),
+    Nothing,
 }
 
 impl Task {
+    /// In a scenario that has them, every other call moves records.
+    fn records(scenario: &Scenario, rng: &mut Rng) -> Option<Task> {
+        (scenario.has_records && rng.bool()).then(|| Task::Records(Shipping::draw(scenario.job_config, rng)))
+    }
+
     fn halo(scenario: &Scenario, number: u64, rng: &mut Rng, values: impl Iterator<Item = Values>) -> Task {
         let (mesh, mut all) =
             (Mesh::draw(&mut Rng::with_seed(mix(scenario.seed) ^ number), scenario), Vec::<Fields>::new());
@@ -60,16 +74,18 @@ impl Plan {
     /// A lone halo with the operation and the type of a plain round. A gather becomes a fill.
     pub fn lone(scenario: &Scenario, round: Round, values: Values) -> Plan {
         let rng = &mut Rng::with_seed(scenario.seed ^ mix(round.0));
-        Plan {
-            tasks: vec![Task::halo(scenario, round.0 / ROUNDS_A_MESH, rng, [values].into_iter())],
-            is_lone: true,
-        }
+        let task = Task::records(scenario, rng)
+            .unwrap_or_else(|| Task::halo(scenario, round.0 / ROUNDS_A_MESH, rng, [values].into_iter()));
+        Plan { tasks: vec![task], is_lone: true }
     }
 
     /// A step of halos on two meshes and allreduces, each like some plain round.
     pub fn step(scenario: &Scenario, round: Round, values_of: impl Fn(Round) -> Values) -> Plan {
         let rng = &mut Rng::with_seed(scenario.seed ^ mix(round.0));
         let tasks = (0..rng.usize(1..8)).map(|_| {
+            if let Some(task) = Task::records(scenario, rng) {
+                return task;
+            }
             let mut values = Vec::from_iter((0..rng.pick(&[1, 1, 3])).map(|_| values_of(Round(rng.u64(..)))));
             match rng.u64(..3) {
                 2 => Task::allreduce(scenario.size(), rng, values.remove(0)),
@@ -87,7 +103,7 @@ pub struct Stepper {
     /// The tasks that it has yet to call, and then its end.
     todo: VecDeque<usize>,
     end: Option<InStep>,
-    open: VecDeque<(usize, Option<Rc<Halo>>, Delivery)>,
+    open: VecDeque<(usize, Held, Delivery)>,
     /// How many calls it begins before it waits.
     depth: usize,
 }
@@ -124,11 +140,13 @@ impl Stepper {
         if !plan.is_lone {
             return (stepper, Call::Step(Box::default()), digest);
         }
-        let (exchange, Task::Halo(.., all)) = (stepper.call(0, kept), &plan.tasks[0]) else {
-            unreachable!("it is a halo")
+        let exchange = stepper.call(0, kept);
+        let call = match (&plan.tasks[0], &stepper.open[0].1) {
+            (Task::Halo(.., all), Held::Halo(halo)) => {
+                with_update(all, rank, halo, |update| halo.lone_call(update, 0, exchange)).0
+            }
+            _ => Call::Step(Step::lone(exchange).into()),
         };
-        let halo = stepper.open[0].1.clone().expect("it is a halo");
-        let call = with_update(all, rank, &halo, |update| halo.lone_call(update, 0, exchange)).0;
         (stepper, call, digest)
     }
 
@@ -162,33 +180,37 @@ impl Stepper {
 
     fn call(&mut self, task: usize, kept: &mut Kept) -> Exchange {
         let (rank, tag) = (self.rank, task as u64);
-        let (exchange, halo) = match &self.plan.tasks[task] {
+        let (exchange, held) = match &self.plan.tasks[task] {
             Task::Halo(number, mesh, all) => {
                 kept.retain(|other, _| other.abs_diff(*number) < 2);
                 let halo = kept.entry(*number).or_insert_with(|| mesh.halo(rank.index()).into()).clone();
                 (
                     with_update(all, rank, &halo, |update| halo.pack(rank, update, tag, Default::default()))
                         .0,
-                    Some(halo),
+                    Held::Halo(halo),
                 )
             }
             Task::Allreduce(spec, bits, _) => {
                 let bits = (bits[rank.index()].iter().copied(), std::iter::empty());
-                (Exchange::of_allreduce((spec.op, spec.ty), bits, tag), None)
+                (Exchange::of_allreduce((spec.op, spec.ty), bits, tag), Held::Nothing)
+            }
+            Task::Records(shipping) => {
+                let (exchange, loan) = shipping.call(rank, tag);
+                (Ok(exchange), Held::Loan(loan))
             }
         };
         let exchange = exchange.expect("its arguments are sound");
-        self.open.push_back((task, halo, exchange.delivery()));
+        self.open.push_back((task, held, exchange.delivery()));
         exchange
     }
 
     fn check_oldest(&mut self) -> Result<()> {
-        let (rank, (task, halo, delivery)) = (self.rank, self.open.pop_front().expect("a call is open"));
+        let (rank, (task, held, delivery)) = (self.rank, self.open.pop_front().expect("a call is open"));
         let mut buffers = delivery
             .take()
             .with_context(|| format!("promise 33: rank {rank} lacks the values of a commit"))?;
-        let (found, due) = match (&self.plan.tasks[task], halo) {
-            (Task::Halo(.., all), Some(halo)) => {
+        let (found, due) = match (&self.plan.tasks[task], held) {
+            (Task::Halo(.., all), Held::Halo(halo)) => {
                 let found = with_update(all, rank, &halo, |update| halo.apply(update, &mut buffers)).1;
                 (found, Vec::from_iter(all.iter().flat_map(|it| it.due(rank)).copied()))
             }
@@ -196,7 +218,8 @@ impl Stepper {
                 let unused = 64 - 8 * spec.ty.bytes();
                 (buffers.totals().iter().map(|bits| bits << unused >> unused).collect(), totals.clone())
             }
-            (Task::Halo(..), None) => unreachable!("a halo's call keeps its halo"),
+            (Task::Records(shipping), Held::Loan(loan)) => return shipping.check(rank, loan, buffers),
+            _ => unreachable!("a call keeps what its task needs"),
         };
         let wrong = (0..found.len().max(due.len())).find(|&at| found.get(at) != due.get(at));
         ensure!(wrong.is_none(), "promise 30: value {wrong:?} of rank {rank}'s call {task} is wrong");

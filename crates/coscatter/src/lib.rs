@@ -58,6 +58,7 @@ pub use api::pattern::Pattern;
 pub use api::pending::Pending;
 #[doc(hidden)]
 pub use api::pending::Stay;
+pub use api::records::{Arrived, Records};
 pub use api::scattered::{Commit, Scattered};
 pub use api::step::Step;
 #[doc(hidden)]

@@ -1,7 +1,7 @@
 //! What a round computes.
 
 use crate::fault::{BadInput, Field};
-use crate::ids::mix;
+use crate::ids::{Rank, mix};
 use crate::layout::Layout;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
@@ -147,6 +147,23 @@ pub enum Collective {
         calls: u64,
         digest: u64,
     },
+    /// Of records, to any ranks or to a halo's neighbours.
+    Exchange {
+        item_bytes: u64,
+        is_near: bool,
+    },
+    Broadcast {
+        root: Rank,
+        bytes: u64,
+    },
+    Allgather {
+        item_bytes: u64,
+    },
+}
+
+impl Collective {
+    /// The length of a broadcast, if only its root knows that.
+    pub const UNKNOWN_BYTES: u64 = u64::MAX;
 }
 
 /// The call that a round serves. Different calls can make the very same round, so ranks compare this too.
@@ -174,7 +191,12 @@ impl Purpose {
             Collective::Shared => [2; 4],
             Collective::Grid => [3; 4],
             Collective::WantsCheckpoint => [4; 4],
-            Collective::GatherOf(_) | Collective::Halo(_) | Collective::Step { .. } => return None,
+            Collective::GatherOf(_)
+            | Collective::Halo(_)
+            | Collective::Step { .. }
+            | Collective::Exchange { .. }
+            | Collective::Broadcast { .. }
+            | Collective::Allgather { .. } => return None,
         })
     }
 }
@@ -185,6 +207,15 @@ impl std::fmt::Display for Purpose {
             Collective::Halo(halo) => halo.fmt(f),
             Collective::Allreduce { values } => write!(f, "allreduce of {values} value(s)"),
             Collective::Step { calls, digest } => write!(f, "step of {calls} call(s) (digest {digest:x})"),
+            Collective::Exchange { item_bytes, is_near } => {
+                let among = if is_near { " among a halo's neighbours" } else { "" };
+                write!(f, "exchange of records of {item_bytes} bytes{among}")
+            }
+            Collective::Broadcast { root, bytes: Collective::UNKNOWN_BYTES } => {
+                write!(f, "broadcast of any array from rank {root}")
+            }
+            Collective::Broadcast { root, bytes } => write!(f, "broadcast of {bytes} bytes from rank {root}"),
+            Collective::Allgather { item_bytes } => write!(f, "allgather of records of {item_bytes} bytes"),
             Collective::Shared => f.write_str("shared"),
             Collective::Grid => f.write_str("grid"),
             Collective::WantsCheckpoint => f.write_str("wants_checkpoint"),

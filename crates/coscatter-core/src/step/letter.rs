@@ -19,9 +19,9 @@ pub(super) struct Name {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Kind {
-    /// The words of a letter of so many, from the `first` on, follow.
-    Words { first: u64, all: u64 },
-    /// The sender waits for the receiver's letter, and has room for so many of its words.
+    /// The bytes of a letter of so many, from the `first` on, follow. Its sender sends at most `part` at a time.
+    Bytes { first: u64, all: u64, part: u64 },
+    /// The sender waits for the receiver's letter, and has room for so many of its bytes.
     Question { room: u64 },
 }
 
@@ -38,11 +38,11 @@ pub(super) struct Message {
     pub round: (EpochId, Round),
     pub name: Name,
     pub head: Head,
-    pub words: Bytes,
+    pub bytes: Bytes,
 }
 
 impl Name {
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let call = match self.intent {
             Intent::Unstored(_, Some(purpose)) => purpose.to_string(),
             _ => "an unknown call".to_owned(),
@@ -90,9 +90,9 @@ pub(crate) struct Inbox(pub(super) Vec<Message>);
 impl Inbox {
     /// Keeps a message of this round. Its sender's earlier rounds are over, so nobody needs their messages.
     pub fn push(&mut self, from: Rank, round: (EpochId, Round), body: &Bytes) -> Result<(), Malformed> {
-        let ((name, head), words) = decode_prefix(body)?;
+        let ((name, head), rest) = decode_prefix(body)?;
         self.0.retain(|it| (it.from, it.round.0) != (from, round.0) || it.round.1 >= round.1);
-        self.0.push(Message { from, round, name, head, words: body.slice(body.len() - words.len()..) });
+        self.0.push(Message { from, round, name, head, bytes: body.slice(body.len() - rest.len()..) });
         Ok(())
     }
 

@@ -11,17 +11,20 @@
 mod exchange;
 mod letter;
 mod reduce;
+mod room;
+mod shipment;
 mod trades;
 
-pub use exchange::{Buffers, Delivery, Exchange};
+pub use exchange::{Broadcast, Buffers, Cargo, Delivery, Exchange, Job};
 pub(crate) use exchange::{Route, intent};
 pub(crate) use letter::Inbox;
+pub use shipment::{Arrival, Receivers, Records, Room};
 pub(crate) use trades::Post;
 
 use coscatter_base::{Collective, Fault, Op, Purpose, Rank, Time, Type, mix};
 use coscatter_data::Intent;
 use letter::{Message, Name};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use trades::Trades;
 
 /// How far the caller is.
@@ -43,11 +46,16 @@ pub struct Step {
     /// How many calls there have been, and a digest of them.
     calls: u64,
     digest: u64,
-    queued: Vec<(Name, Exchange)>,
+    queued: VecDeque<(Name, Exchange)>,
     open: Vec<Trades>,
     /// By rank: how many of the exchanges so far trade with it.
     turns: BTreeMap<Rank, u64>,
     has_delivered: bool,
+}
+
+/// Counts the letters that are traded with a rank.
+fn next_turn(turns: &mut BTreeMap<Rank, u64>, rank: Rank) -> u64 {
+    *turns.entry(rank).and_modify(|turns| *turns += 1).or_insert(1) - 1
 }
 
 impl Step {
@@ -67,7 +75,7 @@ impl Step {
                 intent: exchange.intent,
                 is_lone: self.is_lone,
             };
-            self.queued.push((name, exchange));
+            self.queued.push_back((name, exchange));
             self.calls += 1;
         }
     }
@@ -110,42 +118,65 @@ impl Step {
         if let Progress::Refused(fault) = &self.progress {
             return Err(fault.clone());
         }
-        for (name, exchange) in self.queued.drain(..) {
-            let next_turn = |rank| *self.turns.entry(rank).and_modify(|turns| *turns += 1).or_insert(1) - 1;
-            self.open.push(Trades::open(post, name, exchange, next_turn));
+        while self.advance_once(post, inbox)? {}
+        Ok(())
+    }
+
+    /// True if there are new trades, or could be, which may have letters waiting.
+    fn advance_once(&mut self, post: &mut Post, inbox: &mut Inbox) -> Result<bool, Fault> {
+        while self.shipment().is_none()
+            && let Some((name, exchange)) = self.queued.pop_front()
+        {
+            self.open.push(Trades::open(post, name, exchange, |rank| next_turn(&mut self.turns, rank)));
         }
-        let mut read = Ok(());
+        let (me, mut read) = (post.mail.me, Ok(()));
         inbox.0.retain(|message| {
-            let is_due = read.is_ok() && message.round == post.round && self.is_past(message);
+            let is_due = read.is_ok() && message.round == post.round && self.is_past(me, message);
             if is_due {
                 read = self.read(post, message);
             }
             !is_due
         });
         read?;
-        let mut at = 0;
+        let (mut at, mut has_moved) = (0, false);
         while let Some(trades) = self.open.get_mut(at) {
-            if trades.advance(post).map_err(|error| error.fault(post.mail.me))? {
+            if !trades.advance(post).map_err(|error| error.fault(me))? {
+                at += 1;
+                continue;
+            }
+            has_moved |= trades.is_shipment();
+            if trades.go_on(post, |rank| next_turn(&mut self.turns, rank)).map_err(|error| error.fault(me))? {
+                at += 1;
+            } else {
                 self.open.remove(at).deliver();
                 self.has_delivered = !self.is_lone;
-            } else {
-                at += 1;
             }
         }
-        Ok(())
+        Ok(has_moved)
+    }
+
+    /// The name of the open shipment. It does not know all its peers yet, so later calls wait for it before they count their turns.
+    fn shipment(&self) -> Option<&Name> {
+        self.open.last().filter(|it| it.is_shipment()).map(|it| &it.name)
     }
 
     fn has_turn(&self, message: &Message) -> bool {
         self.turns.get(&message.from).is_some_and(|&turns| message.head.turn < turns)
     }
 
-    /// Whether no later call of this rank could be the one that a message belongs to.
-    fn is_past(&self, message: &Message) -> bool {
-        self.intent().is_some() || message.name.number < self.calls || self.has_turn(message)
+    /// Whether no later call or leg of this rank could be the one that a message belongs to.
+    fn is_past(&self, me: Rank, message: &Message) -> bool {
+        self.has_turn(message)
+            || match self.shipment() {
+                Some(name) if name.number == message.name.number => message.check(me, name).is_err(),
+                Some(name) => message.name.number < name.number,
+                None => self.intent().is_some() || message.name.number < self.calls,
+            }
     }
 
     fn read(&mut self, post: &Post, message: &Message) -> Result<(), Fault> {
         let (me, has_turn) = (post.mail.me, self.has_turn(message));
+        let shipment = self.shipment().copied().filter(|it| it.number == message.name.number);
         let mismatch = match self.open.iter_mut().find_map(|it| Some((it.place_of(message)?, it))) {
             Some((at, trades)) => match message.check(me, &trades.name) {
                 Ok(()) => return trades.take(post, at, message).map_err(|error| error.fault(me)),
@@ -153,7 +184,8 @@ impl Step {
             },
             // It is a question that has crossed its answer.
             None if has_turn => return Ok(()),
-            None if self.is_lone => message.mismatch(me, "a halo outside any step".to_owned()),
+            None if let Some(name) = shipment => message.mismatch(me, name.describe()),
+            None if self.is_lone => message.mismatch(me, "a call outside any step".to_owned()),
             None if message.name.number < self.calls => {
                 message.mismatch(me, "another halo, or other calls before it".to_owned())
             }

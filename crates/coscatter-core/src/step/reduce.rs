@@ -4,16 +4,10 @@
 //! So a float sum goes as Shewchuk's expansions, and is rounded once, at the root.
 
 use super::exchange::Reduction;
+use super::room::grow;
 use coscatter_base::{Op, Type};
 use coscatter_data::combine::{Element, NoMemory, fills, identity, merge_rows};
-use coscatter_os::Allowance;
 use std::ops::{Add, Sub};
-
-/// Adds so many zeros, if there is memory for them.
-pub(super) fn grow(words: &mut Vec<u64>, more: usize) -> Result<(), NoMemory> {
-    let room = Allowance::take_for(words, more).and_then(|()| words.try_reserve(more).ok());
-    room.map(|()| words.resize(words.len() + more, 0)).ok_or(NoMemory(more.saturating_mul(size_of::<u64>())))
-}
 
 impl Reduction {
     /// Merges `others` into the `rows`, of which as few remain as can stand for all.

@@ -5,29 +5,32 @@
 
 use super::exchange::{Exchange, Reduction, Route};
 use super::letter::{Head, Kind, Message, Name};
-use super::reduce::grow;
+use super::room::{grow, reserve};
 use coscatter_base::codec::encode;
 use coscatter_base::{EpochId, Malformed, Rank, Round, Time, Topology};
 use coscatter_channel::{Lane, Mail, Topic};
 use coscatter_data::ExchangeError;
+use std::ops::Range;
 use std::time::Duration;
 
 /// So many parts of a letter may be on their way.
 const WINDOW_PARTS: usize = 4;
 /// A parent that has waited for so long shows its children that it does, in case they have made another call.
 const ASK_AFTER: Duration = Duration::from_millis(100);
-/// The most that a head takes, as four varints.
-const HEAD_BYTES: usize = 40;
-/// A letter of up to so many words holds up no heartbeat, even on a slow link.
-const SHORT_WORDS: usize = 128;
+/// The most that a head takes, as five varints.
+const HEAD_BYTES: usize = 50;
+/// A letter of up to so many bytes holds up no heartbeat, even on a slow link.
+const SHORT_BYTES: usize = 1024;
+const WORD: usize = size_of::<u64>();
+const MISFIT: Malformed = Malformed("a letter that does not fit its call");
 
 /// What a step needs of its round.
 pub(crate) struct Post<'a> {
     pub mail: &'a mut Mail,
     pub round: (EpochId, Round),
     pub topology: &'a Topology,
-    /// The most words in one part of a letter.
-    pub part_words: usize,
+    /// The most bytes in one part of a letter.
+    pub part_bytes: usize,
     /// Whether such a part holds up no heartbeat.
     pub is_link_prompt: bool,
 }
@@ -36,7 +39,9 @@ pub(crate) struct Post<'a> {
 enum Outgoing {
     /// A sum that needs other letters first.
     Unready,
-    /// So many words have left, and the receiver has room for so many.
+    /// Its first part may leave unasked.
+    Ready,
+    /// So many bytes have left, and the receiver has room for so many.
     Leaving {
         sent: usize,
         room: usize,
@@ -47,9 +52,11 @@ enum Outgoing {
 #[derive(Clone, Copy, PartialEq)]
 enum Incoming {
     Awaited,
-    /// So many words have come, and the sender knows that there is room for so many.
+    /// So many bytes of all have come, in parts of up to so many. The sender knows that there is room for so many.
     Arriving {
         taken: usize,
+        all: usize,
+        part: usize,
         room: usize,
     },
     Whole,
@@ -81,6 +88,8 @@ pub(super) struct Trades {
     /// One for each route.
     trades: Vec<Trade>,
     phase: Phase,
+    /// The most bytes in the first part of each of its letters, and in any other.
+    parts: [usize; 2],
 }
 
 impl Trades {
@@ -98,12 +107,39 @@ impl Trades {
             routes.sort_unstable_by_key(|it| it.rank);
             (Outgoing::Unready, Phase::Up { asks_at: Some(now + ASK_AFTER) })
         } else {
-            (Outgoing::Leaving { sent: 0, room: post.part_words }, Phase::Last)
+            (Outgoing::Ready, Phase::Last)
         };
         let trade = |it: &Route| Trade { turn: next_turn(it.rank), outgoing, incoming: Incoming::Awaited };
         let (trades, prefix) =
             (routes.iter().map(trade).collect(), encode(&(Topic::Step(post.round.0, post.round.1), name)));
-        Trades { name, opened_at: now, exchange, prefix, trades, phase }
+        Trades { name, opened_at: now, exchange, prefix, trades, phase, parts: [post.part_bytes; 2] }
+    }
+
+    /// Whether it may yet trade with other ranks than it does now.
+    pub fn is_shipment(&self) -> bool {
+        self.exchange.shipment.is_some()
+    }
+
+    /// Once all its letters have come and gone: begins a shipment's next leg. False if there is none.
+    pub fn go_on(
+        &mut self,
+        post: &Post,
+        mut next_turn: impl FnMut(Rank) -> u64,
+    ) -> Result<bool, ExchangeError> {
+        let Exchange { shipment: Some(shipment), buffers, .. } = &mut self.exchange else { return Ok(false) };
+        if !shipment.next_leg(post.topology)? {
+            return Ok(false);
+        }
+        let (peers, routes) = (shipment.peers(), &mut buffers.routes);
+        routes.clear();
+        self.trades.clear();
+        reserve(routes, peers.len()).and(reserve(&mut self.trades, peers.len()))?;
+        routes.extend(peers.iter().map(|&rank| Route { rank, sent: 0..0, received: 0..0 }));
+        let trade =
+            |&rank| Trade { turn: next_turn(rank), outgoing: Outgoing::Ready, incoming: Incoming::Awaited };
+        self.trades.extend(peers.iter().map(trade));
+        self.parts = [shipment.first_part_bytes(), shipment.part_bytes()];
+        Ok(true)
     }
 
     /// The place of the trade to which a message belongs.
@@ -113,42 +149,55 @@ impl Trades {
     }
 
     pub fn take(&mut self, post: &Post, at: usize, message: &Message) -> Result<(), ExchangeError> {
-        let (trade, buffers) = (&mut self.trades[at], &mut self.exchange.buffers);
-        let size = |words: u64| usize::try_from(words).unwrap_or(usize::MAX);
-        let (first, all) = match (message.head.kind, &mut trade.outgoing) {
-            (Kind::Words { first, all }, _) => (size(first), size(all)),
+        let size = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX);
+        let (first, all, part) = match (message.head.kind, &mut self.trades[at].outgoing) {
+            (Kind::Bytes { first, all, part }, _) => (size(first), size(all), size(part)),
             (Kind::Question { room: theirs }, Outgoing::Leaving { room, .. }) => {
                 *room = size(theirs).max(*room);
                 return Ok(());
             }
             (Kind::Question { .. }, _) => return Ok(()),
         };
-        let (route, misfit) = (&mut buffers.routes[at], Malformed("a letter that does not fit its call"));
-        if let (Some(Reduction { values, .. }), Incoming::Awaited) = (self.exchange.reduction, trade.incoming)
-        {
+        let (taken, room) = match self.trades[at].incoming {
+            Incoming::Awaited => (0, message.bytes.len()),
+            Incoming::Arriving { taken, room, all: known, .. } if known == all => (taken, room),
+            Incoming::Arriving { .. } | Incoming::Whole => return Err(MISFIT.into()),
+        };
+        let end = taken + message.bytes.len();
+        (first == taken && end <= all).then_some(()).ok_or(MISFIT)?;
+        let place = Some(self.place(post, at, (all, end))?).filter(|it| it.len() == all).ok_or(MISFIT)?;
+        place[taken..end].copy_from_slice(&message.bytes);
+        let arriving = Incoming::Arriving { taken: end, all, part: part.clamp(1, self.parts[1]), room };
+        self.trades[at].incoming = if end == all { Incoming::Whole } else { arriving };
+        Ok(())
+    }
+
+    /// Where a letter belongs, if it has `all` bytes, of which so many will have been `taken`.
+    fn place(
+        &mut self,
+        post: &Post,
+        at: usize,
+        (all, taken): (usize, usize),
+    ) -> Result<&mut [u8], ExchangeError> {
+        let Exchange { reduction, shipment, buffers, .. } = &mut self.exchange;
+        if let Some(shipment) = shipment {
+            return shipment.place(at, all, taken);
+        }
+        let (route, words) = (&mut buffers.routes[at], all / WORD);
+        if let (Some(Reduction { values, .. }), Incoming::Awaited) = (*reduction, self.trades[at].incoming) {
             // Each rank adds at most a row.
             let is_parent = post.topology.parent(post.mail.me) == Some(route.rank);
             let most_rows = if is_parent { 1 } else { post.topology.size() };
-            if !(values..=values * most_rows).contains(&all)
-                || !all.is_multiple_of(values)
+            if !(values..=values * most_rows).contains(&words)
+                || !words.is_multiple_of(values)
                 || is_parent != matches!(self.phase, Phase::Down)
             {
-                return Err(misfit.into());
+                return Err(MISFIT.into());
             }
-            route.received = buffers.received.len()..buffers.received.len() + all;
-            grow(&mut buffers.received, all)?;
+            route.received = buffers.received.len()..buffers.received.len() + words;
+            grow(&mut buffers.received, words)?;
         }
-        let (taken, room) = match trade.incoming {
-            Incoming::Awaited => (0, post.part_words),
-            Incoming::Arriving { taken, room } => (taken, room),
-            Incoming::Whole => return Err(misfit.into()),
-        };
-        let place = bytemuck::cast_slice_mut::<_, u8>(&mut buffers.received[route.received.clone()][taken..]);
-        let fits = (first, all) == (taken, route.received.len()) && message.words.len().is_multiple_of(8);
-        place.get_mut(..message.words.len()).filter(|_| fits).ok_or(misfit)?.copy_from_slice(&message.words);
-        let taken = taken + message.words.len() / 8;
-        trade.incoming = if taken == all { Incoming::Whole } else { Incoming::Arriving { taken, room } };
-        Ok(())
+        Ok(bytemuck::cast_slice_mut(&mut buffers.received[route.received.clone()]))
     }
 
     /// Merges and sends what it can. True once all letters have come and gone.
@@ -156,19 +205,22 @@ impl Trades {
         if let Some(reduction) = self.exchange.reduction {
             self.reduce(post, reduction)?;
         }
-        for at in 0..self.trades.len() {
-            if let Incoming::Arriving { taken, room } = &mut self.trades[at].incoming
-                && *room < self.exchange.buffers.routes[at].received.len()
-                && *room <= *taken + WINDOW_PARTS / 2 * post.part_words
+        self.exchange.shipment.as_mut().map_or(Ok(()), |it| it.work())?;
+        // Each rank begins with the one after itself, so that not all queue for the same.
+        let next = self.exchange.buffers.routes.partition_point(|it| it.rank < post.mail.me);
+        for at in (next..self.trades.len()).chain(0..next) {
+            if let Incoming::Arriving { taken, all, part, room } = &mut self.trades[at].incoming
+                && *room < *all
+                && *room <= *taken + WINDOW_PARTS / 2 * *part
             {
-                *room = *taken + WINDOW_PARTS * post.part_words;
+                *room = *taken + WINDOW_PARTS * *part;
                 let question = Kind::Question { room: *room as u64 };
-                self.send(post, (at, Lane::Control), question, &[]);
+                self.send(post, (at, Lane::Control), question, 0..0);
             }
             while self.send_part(post, at) {}
         }
         let is_over = |it: &Trade| (it.outgoing, it.incoming) == (Outgoing::Gone, Incoming::Whole);
-        Ok(matches!(self.phase, Phase::Last) && self.trades.iter().all(is_over))
+        Ok(matches!(self.phase, Phase::Last) && self.trades.iter().all(is_over) && !self.has_work())
     }
 
     /// Rows go up the tree, and the totals come down.
@@ -176,14 +228,13 @@ impl Trades {
         let (parent, buffers) = (post.topology.parent(post.mail.me), &mut self.exchange.buffers);
         let parent = buffers.routes.iter().position(|it| Some(it.rank) == parent);
         let lacks = |at: &usize| self.trades[*at].incoming != Incoming::Whole;
-        let mut children = (0..self.trades.len()).filter(|&at| Some(at) != parent);
+        let children = (0..self.trades.len()).filter(|&at| Some(at) != parent);
         self.phase = match (self.phase, parent) {
             (Phase::Up { asks_at }, _) if children.clone().any(|at| lacks(&at)) => {
                 if asks_at.is_some_and(|at| at <= post.mail.now) {
-                    children
-                        .by_ref()
-                        .filter(lacks)
-                        .for_each(|at| self.send(post, (at, Lane::Control), Kind::Question { room: 0 }, &[]));
+                    Vec::from_iter(children.filter(lacks)).into_iter().for_each(|at| {
+                        self.send(post, (at, Lane::Control), Kind::Question { room: 0 }, 0..0)
+                    });
                     self.phase = Phase::Up { asks_at: None };
                 }
                 return Ok(());
@@ -205,48 +256,69 @@ impl Trades {
             (0..self.trades.len()).filter(|&at| (Some(at) == parent) == matches!(self.phase, Phase::Down))
         {
             buffers.routes[at].sent = 0..buffers.sent.len();
-            self.trades[at].outgoing = Outgoing::Leaving { sent: 0, room: post.part_words };
+            self.trades[at].outgoing = Outgoing::Ready;
         }
         Ok(())
     }
 
     /// False if the next part must wait, or there is none. Retries would pile up letters for a rank that is away.
     fn send_part(&mut self, post: &mut Post, at: usize) -> bool {
-        let Outgoing::Leaving { sent, room } = self.trades[at].outgoing else { return false };
-        let (buffers, channels) = (&self.exchange.buffers, &post.mail.channels);
-        let (to, letter) = (buffers.routes[at].rank, &buffers.sent[buffers.routes[at].sent.clone()]);
-        let (end, is_far) = (letter.len().min(sent + post.part_words), channels.is_far(to));
-        let is_urgent = sent == 0 && (end <= SHORT_WORDS || !is_far || post.is_link_prompt);
-        if end > room || channels.is_congested(to) || (is_far && !is_urgent && channels.room_bytes() == 0) {
+        let (sent, room) = match self.trades[at].outgoing {
+            Outgoing::Ready => (0, self.parts[0]),
+            Outgoing::Leaving { sent, room } => (sent, room),
+            Outgoing::Unready | Outgoing::Gone => return false,
+        };
+        let (Route { rank: to, sent: words, .. }, shipment) =
+            (self.exchange.buffers.routes[at].clone(), self.exchange.shipment.as_ref());
+        let whole = WORD * words.len()..WORD * words.len();
+        let Some(Range { start: ready, end: all }) = shipment.map_or(Some(whole), |it| it.extent(at)) else {
+            return false;
+        };
+        let (end, channels) = (ready.min(room).min(sent + self.parts[1]), &mut post.mail.channels);
+        let is_far = channels.is_far(to);
+        let is_urgent = sent == 0 && (end <= SHORT_BYTES || !is_far || post.is_link_prompt);
+        let is_held = channels.is_congested(to) || (is_far && !is_urgent && channels.room_bytes() == 0);
+        if (end == sent && all > 0) || is_held {
             return false;
         }
-        if is_far {
-            post.mail.channels.link_to(to);
+        if is_far && shipment.is_none_or(|it| it.has_steady_peers()) {
+            channels.link_to(to);
         }
-        let kind = Kind::Words { first: sent as u64, all: letter.len() as u64 };
-        self.send(post, (at, if is_urgent { Lane::Control } else { Lane::Bulk }), kind, &letter[sent..end]);
+        let kind = Kind::Bytes { first: sent as u64, all: all as u64, part: self.parts[1] as u64 };
+        self.send(post, (at, if is_urgent { Lane::Control } else { Lane::Bulk }), kind, sent..end);
+        // A second part could overtake the first, which may take another lane. So it waits until it is asked for.
+        let room = if sent == 0 { end } else { room };
         self.trades[at].outgoing =
-            if end == letter.len() { Outgoing::Gone } else { Outgoing::Leaving { sent: end, room } };
+            if end == all { Outgoing::Gone } else { Outgoing::Leaving { sent: end, room } };
         true
     }
 
-    fn send(&self, post: &mut Post, (at, lane): (usize, Lane), kind: Kind, words: &[u64]) {
-        let mut payload =
-            post.mail.channels.buffers.take(self.prefix.len() + HEAD_BYTES + size_of_val(words));
+    fn send(&mut self, post: &mut Post, (at, lane): (usize, Lane), kind: Kind, bytes: Range<usize>) {
+        let (Exchange { shipment, buffers, .. }, room) = (&mut self.exchange, HEAD_BYTES + bytes.len());
+        let (route, mut payload) =
+            (&buffers.routes[at], post.mail.channels.buffers.take(self.prefix.len() + room));
         payload.extend_from_slice(&self.prefix);
         coscatter_base::codec::append(&Head { turn: self.trades[at].turn, kind }, &mut payload);
-        payload.extend_from_slice(bytemuck::cast_slice(words));
-        post.mail.send_bytes(self.exchange.buffers.routes[at].rank, lane, payload.freeze());
+        match shipment {
+            Some(shipment) => shipment.write(at, bytes, &mut payload),
+            None if bytes.is_empty() => {}
+            None => {
+                payload.extend_from_slice(&bytemuck::cast_slice(&buffers.sent[route.sent.clone()])[bytes])
+            }
+        }
+        post.mail.send_bytes(route.rank, lane, payload.freeze());
     }
 
     pub fn deliver(self) {
-        self.exchange.delivery.make(self.exchange.buffers);
+        let Exchange { mut buffers, shipment, delivery, .. } = self.exchange;
+        buffers.arrival = shipment.map(|it| it.finish().into());
+        delivery.make(buffers);
     }
 
     pub fn has_sent_all(&self) -> bool {
-        self.trades
-            .iter()
-            .all(|it| it.outgoing == Outgoing::Gone && !matches!(it.incoming, Incoming::Arriving { .. }))
+        let is_done =
+            |it: &Trade| it.outgoing == Outgoing::Gone && !matches!(it.incoming, Incoming::Arriving { .. });
+        !self.is_shipment() && self.trades.iter().all(is_done)
     }
 
     pub fn lacking(&self) -> impl Iterator<Item = Rank> {
@@ -257,7 +329,11 @@ impl Trades {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        if let Phase::Up { asks_at } = self.phase { asks_at } else { None }
+        if let Phase::Up { asks_at } = self.phase { asks_at } else { self.has_work().then_some(Time::ZERO) }
+    }
+
+    fn has_work(&self) -> bool {
+        self.exchange.shipment.as_ref().is_some_and(|it| it.has_work())
     }
 
     /// The ranks of whose letters nothing has come. A parent's waits for all others, and so does not count.

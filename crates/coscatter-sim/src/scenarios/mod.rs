@@ -59,6 +59,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         has_patterns: false,
         has_halos: false,
         has_steps: false,
+        has_records: false,
         read_once: false,
         defers: false,
         several_boxes: false,

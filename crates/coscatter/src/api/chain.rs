@@ -10,6 +10,7 @@ use crate::progress::requests::{InCallback, Place, RequestQueue};
 use coscatter_base::{Collective, Layout, NoMemory, Purpose, Round};
 use coscatter_core::halo::Rendezvous;
 use coscatter_core::node::{Answer, Call, Refusal, Request};
+use coscatter_core::step::Delivery;
 use coscatter_data::combine::Element;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -27,6 +28,8 @@ pub(crate) enum Progress {
     },
     Shared(Rendezvous),
     WantsCheckpoint,
+    /// The call with a digest of its arguments, and where its records are if it has committed.
+    Records((Collective, u64), Delivery),
 }
 
 /// The last such call that was left in doubt, and its round.
@@ -34,7 +37,7 @@ pub(crate) type Suspended = Mutex<Option<(Round, Progress)>>;
 
 /// A caller who has asked for the commit of `round` goes on, as after a scatter. So its next `wants_checkpoint` is a new question.
 ///
-/// It cannot go on without a layout or a halo, so those stay.
+/// It cannot go on without a layout, a halo or records, so those stay.
 pub(crate) fn hear_of_commit(suspended: &Suspended, round: Round) {
     let mut last = suspended.lock().unwrap_or_else(PoisonError::into_inner);
     last.take_if(|it| it.0 == round && matches!(it.1, Progress::WantsCheckpoint));

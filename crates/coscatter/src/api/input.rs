@@ -4,6 +4,7 @@
 
 use crate::os::{signals, threads};
 use coscatter_base::{Cells, Gathering, Input, Values, ValuesMut, Writes};
+use coscatter_core::step::{Records, Room};
 use coscatter_data::combine::Element;
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
@@ -112,6 +113,50 @@ pub(crate) fn lend_bytes<R>(bytes: &[u8], borrower: impl FnOnce(coscatter_core::
     // SAFETY: the slice outlives this call, and so `_lender`.
     let (_lender, items) = unsafe { borrow::<(), u8>(&[], bytes, 0) };
     borrower(Box::new(items))
+}
+
+impl<I: Index> Records for Borrowed<I, u8> {
+    fn ranks(&self) -> Cells<'_> {
+        I::as_cells(self.slices().0)
+    }
+
+    fn bytes(&self) -> &[u8] {
+        self.slices().1
+    }
+}
+
+/// Like [`lend`], for records and the ranks that they go to.
+pub(crate) fn lend_records<I: Index, R>(
+    ranks: &[I],
+    bytes: &[u8],
+    borrower: impl FnOnce(Box<dyn Records>) -> R,
+) -> R {
+    // SAFETY: the slices outlive this call, and so `_lender`.
+    let (_lender, records) = unsafe { borrow(ranks, bytes, 0) };
+    borrower(Box::new(records))
+}
+
+/// The memory into which a broadcast is written, as the engine holds it.
+struct BorrowedRoom {
+    bytes: NonNull<[u8]>,
+    _in_use: SyncSender<Infallible>,
+}
+
+// SAFETY: it stands for an exclusive slice.
+unsafe impl Send for BorrowedRoom {}
+
+impl AsMut<[u8]> for BorrowedRoom {
+    fn as_mut(&mut self) -> &mut [u8] {
+        // SAFETY: `lend_room` holds the only reference, and leaves it unused until `self` has been dropped.
+        unsafe { self.bytes.as_mut() }
+    }
+}
+
+/// Like [`lend`], for that memory.
+pub(crate) fn lend_room<R>(bytes: &mut [u8], borrower: impl FnOnce(Room) -> R) -> R {
+    let (in_use, returned) = sync_channel(0);
+    let _lender = Lender(returned);
+    borrower(Box::new(BorrowedRoom { bytes: bytes.into(), _in_use: in_use }))
 }
 
 /// The slices of a gather, as the engine holds them.

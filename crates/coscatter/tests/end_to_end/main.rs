@@ -37,6 +37,7 @@ mod own_writes;
 mod patterns;
 mod peaks;
 mod places;
+mod records;
 mod repairs;
 mod resizes;
 mod restarts;

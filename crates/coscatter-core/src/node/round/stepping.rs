@@ -25,11 +25,11 @@ impl Current {
         let fault = match &mut self.stage {
             Stage::Uncalled => None,
             Stage::Stepping(step) => {
-                let (topology, part_words) =
-                    (self.roster.topology(), self.settings.job_config.letter_part_bytes() / 8);
+                let (topology, part_bytes) =
+                    (self.roster.topology(), self.settings.job_config.letter_part_bytes());
                 let is_link_prompt = parts.gauge.is_prompt(&parts.mail.channels);
                 step.advance(
-                    &mut Post { mail: parts.mail, round, topology, part_words, is_link_prompt },
+                    &mut Post { mail: parts.mail, round, topology, part_bytes, is_link_prompt },
                     parts.letters,
                 )
                 .err()
