@@ -8,6 +8,7 @@ use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
 };
 use crate::search::{Report, explore};
+use crate::unsaved::{self, Synced};
 use crate::{custody, exchanges, permit, resize, seats};
 use std::fmt;
 
@@ -36,6 +37,7 @@ enum Model {
     Seats(seats::Bounds),
     Permit(permit::Bounds),
     Exchanges(exchanges::Bounds),
+    Unsaved(unsaved::Bounds),
 }
 
 /// One search.
@@ -62,6 +64,7 @@ impl Case {
             Model::Seats(bounds) => seats::explore(bounds, goal),
             Model::Permit(bounds) => permit::explore(bounds, goal),
             Model::Exchanges(bounds) => exchanges::explore(bounds, goal),
+            Model::Unsaved(bounds) => unsaved::explore(bounds, goal),
         }
     }
 
@@ -83,6 +86,7 @@ impl fmt::Display for Case {
             Model::Commit(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Custody(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Seats(bounds) => write!(f, "{}: {bounds}", self.claim),
+            Model::Unsaved(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Permit(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Exchanges(bounds) => write!(f, "{}: {bounds}", self.claim),
             Model::Resize(bounds) => write!(f, "{}: {bounds}", self.claim),
@@ -280,6 +284,20 @@ fn gathers() -> Vec<Case> {
     all.extend(exhaustive("gathers", (&[], &[]), &[saved], &[]));
     let unsaved = saved.with_flaw(Flaw::UnsavedGather);
     all.extend([LostCommit, Stop].map(|finding| counterexample("gathers", unsaved, finding)));
+    // No other recovery would do without that save.
+    let others = [
+        (Synced::Log, 3, true, false),
+        (Synced::Nothing, 1, true, false),
+        (Synced::Nothing, 2, false, true),
+        (Synced::Votes, 3, false, false),
+        (Synced::Votes, 3, true, true),
+    ];
+    all.extend(others.map(|(synced, most_without_power, loses_a_disk, splits)| Case {
+        claim: "gathers",
+        size: Size::Small,
+        model: Model::Unsaved(unsaved::Bounds { synced, most_without_power, loses_a_disk }),
+        expect: if splits { Expect::Counterexample(Split) } else { Expect::Exactly(&[], &[]) },
+    }));
     all
 }
 
@@ -465,7 +483,7 @@ fn permit() -> Vec<Case> {
 }
 
 fn exchanges() -> Vec<Case> {
-    use exchanges::Flaw::{HastyVeto, LateGivingUp, NoDigest, NoQuestions, NoRetraction, NoSurvey};
+    use exchanges::Flaw::{HastyLeg, HastyVeto, LateGivingUp, NoDigest, NoQuestions, NoRetraction, NoSurvey};
     let case = |parents, flaw, expect| Case {
         claim: "steps",
         size: Size::Small,
@@ -477,6 +495,7 @@ fn exchanges() -> Vec<Case> {
         (NoQuestions, Finding::Hang),
         (NoRetraction, Finding::Hang),
         (HastyVeto, Finding::NeedlessStop),
+        (HastyLeg, Finding::NeedlessStop),
         (NoDigest, Finding::WrongValue),
         (NoSurvey, Unvoted),
         (LateGivingUp, Split),

@@ -19,6 +19,8 @@ pub(crate) enum Flaw {
     NoRetraction,
     /// A rank vetoes a letter for a call that it may yet make.
     HastyVeto,
+    /// It vetoes one for a later leg of its open shipment.
+    HastyLeg,
     /// A letter is taken whatever calls came before it.
     NoDigest,
     /// Rank 0 votes without the survey.
@@ -50,6 +52,9 @@ enum Call {
     /// One of ranks 0 and 2 alone.
     Pair,
     Allreduce,
+    /// The two legs of a shipment, which are one call. The first has the peers of a row, and the second those of a pair.
+    FirstLeg,
+    SecondLeg,
 }
 
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
@@ -100,6 +105,22 @@ struct Job {
     finding: Option<Finding>,
 }
 
+impl Rank {
+    /// How many calls its first so many exchanges belong to.
+    fn count(&self, exchanges: usize) -> usize {
+        self.calls[..exchanges].iter().filter(|&&it| it != Call::SecondLeg).count()
+    }
+
+    /// The calls up to that of one of its exchanges, of which a name has a digest.
+    fn name(&self, exchange: usize) -> Vec<Call> {
+        self.calls[..=exchange].iter().copied().filter(|&it| it != Call::SecondLeg).collect()
+    }
+
+    fn is_shipping(&self) -> bool {
+        self.stage == Stage::Blocked && matches!(self.calls.last(), Some(Call::FirstLeg | Call::SecondLeg))
+    }
+}
+
 impl Bounds {
     fn parent(&self, rank: usize) -> Option<usize> {
         rank.checked_sub(1).map(|nth| self.parents[nth])
@@ -108,8 +129,8 @@ impl Bounds {
     /// Whether each of the two sends the other a letter in such a call.
     fn are_peers(&self, call: Call, a: usize, b: usize) -> bool {
         match call {
-            Call::Row => a.abs_diff(b) == 1,
-            Call::Pair => a.abs_diff(b) == 2,
+            Call::Row | Call::FirstLeg => a.abs_diff(b) == 1,
+            Call::Pair | Call::SecondLeg => a.abs_diff(b) == 2,
             Call::Allreduce => self.parent(a) == Some(b) || self.parent(b) == Some(a),
         }
     }
@@ -165,16 +186,20 @@ impl Job {
             && self.lacks(bounds, from, call).any(|it| it == rank);
         (is_letter || asks).then_some(())?;
         let Some(&own) = self.trades(bounds, rank, from).get(turn) else {
-            let is_past = self.has_ended(rank) || self.ranks[rank].calls.len() > call;
+            let (own, name) = (&self.ranks[rank], self.ranks[from].name(call));
+            let may_be_a_leg = own.is_shipping() && own.name(own.calls.len() - 1) == name;
+            let is_past = (self.has_ended(rank) || own.count(own.calls.len()) >= name.len())
+                && (!may_be_a_leg || bounds.flaw == Some(Flaw::HastyLeg));
             let is_deaf = bounds.flaw == Some(Flaw::NoRetraction) && self.has_voted(rank);
             return ((is_past || bounds.flaw == Some(Flaw::HastyVeto)) && !is_deaf).then(|| self.veto(rank));
         };
-        let is_alike = self.ranks[rank].calls[..=own] == self.ranks[from].calls[..=call];
+        let is_alike = self.ranks[rank].name(own) == self.ranks[from].name(call);
         if !is_alike && bounds.flaw != Some(Flaw::NoDigest) {
             self.veto(rank);
             return Some(());
         }
-        self.finding = (!is_alike).then_some(Finding::WrongValue);
+        let is_right = is_alike && self.ranks[rank].calls[own] == self.ranks[from].calls[call];
+        self.finding = (!is_right).then_some(Finding::WrongValue);
         (is_letter && self.ranks[rank].taken.insert((own, from))).then_some(())
     }
 
@@ -185,14 +210,18 @@ impl Job {
         let calls = |rank: usize| self.ranks[rank].calls.len();
         match event {
             Event::Call(rank, call) | Event::Begin(rank, call) => {
-                (stage(rank) == Stage::Calling && calls(rank) < bounds.calls).then_some(())?;
+                (stage(rank) == Stage::Calling && self.ranks[rank].count(calls(rank)) < bounds.calls)
+                    .then_some(())?;
                 self.ranks[rank].calls.push(call);
                 if matches!(event, Event::Call(..)) {
                     self.ranks[rank].stage = Stage::Blocked;
                 }
             }
             Event::Return(rank) if stage(rank) == Stage::Blocked && is_whole(rank, calls(rank) - 1) => {
-                self.ranks[rank].stage = Stage::Calling
+                match self.ranks[rank].calls.last() {
+                    Some(Call::FirstLeg) => self.ranks[rank].calls.push(Call::SecondLeg),
+                    _ => self.ranks[rank].stage = Stage::Calling,
+                }
             }
             Event::End(rank) if stage(rank) == Stage::Calling => self.ranks[rank].stage = Stage::Ended,
             Event::Gather(rank) if stage(rank) == Stage::Calling && calls(rank) == 0 => {
@@ -221,7 +250,9 @@ impl Job {
     fn next(&self, bounds: &Bounds) -> Vec<(Event, Job)> {
         let mut events = vec![Event::Survey];
         for rank in 0..RANKS {
-            events.extend([Call::Row, Call::Pair, Call::Allreduce].map(|call| Event::Call(rank, call)));
+            events.extend(
+                [Call::Row, Call::Pair, Call::Allreduce, Call::FirstLeg].map(|call| Event::Call(rank, call)),
+            );
             events.extend([Event::Begin(rank, Call::Row), Event::Return(rank), Event::End(rank)]);
             events.extend([Event::Gather(rank), Event::Vote(rank), Event::GiveUp(rank)]);
             for from in 0..RANKS {

@@ -27,6 +27,7 @@ mod snapshot;
 mod state;
 mod step;
 mod tidy;
+mod unsaved;
 
 pub use cases::{Case, Size, cases};
 pub use finding::Finding;
