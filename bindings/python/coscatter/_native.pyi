@@ -1,16 +1,22 @@
 from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from types import TracebackType
-from typing import Any, Literal, NoReturn, TypeAlias, final
+from typing import Any, Literal, NoReturn, Protocol, TypeAlias, final
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike, NDArray
+from numpy.typing import ArrayLike as _NumPyLike
+from numpy.typing import DTypeLike, NDArray
 
 __all__ = ["Accumulation", "Checkpoint", "Commit", "Halo", "Layout", "Pattern", "Pending", "PendingHalo", "Scattered", "Step", "World", "join", "new_job"]
 
+class _DLPack(Protocol):
+    def __dlpack_device__(self) -> Any: ...
+
 _Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 _Ops: TypeAlias = _Op | Literal["fill"] | Sequence[_Op | Literal["fill"]]
-_Arrays: TypeAlias = NDArray[Any] | list[NDArray[Any]]
+_Array: TypeAlias = NDArray[Any] | _DLPack
+_Arrays: TypeAlias = _Array | list[NDArray[Any]] | list[_DLPack]
+_Input: TypeAlias = _NumPyLike | _DLPack
 _Box: TypeAlias = Iterable[slice | range | tuple[int, int]]
 _Order: TypeAlias = Literal["C", "F"]
 _Outside: TypeAlias = Literal["error", "skip"] | None
@@ -76,10 +82,10 @@ class World:
         self,
         layout: Layout,
         op: _Op,
-        cells: ArrayLike,
-        values: ArrayLike,
+        cells: _Input,
+        values: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -93,7 +99,7 @@ class World:
         op: _Op,
         *,
         dtype: DTypeLike | None = None,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -101,18 +107,18 @@ class World:
         stored: bool | None = None,
         outside: _Outside = None,
     ) -> Accumulation: ...
-    def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0, outside: _Outside = None) -> Pattern: ...
+    def pattern(self, layout: Layout, cells: _Input, *, first_index: int = 0, outside: _Outside = None) -> Pattern: ...
     def halo(self, layout: Layout, ghosts: int | Sequence[int], *, periodic: _Periodic = None) -> Halo: ...
-    def shared(self, ids: ArrayLike) -> Halo: ...
+    def shared(self, ids: _Input) -> Halo: ...
     def scatter_from(
         self,
         layout: Layout,
         op: _Op,
         items: int,
-        callback: Callable[[int, int], tuple[ArrayLike, ArrayLike]],
+        callback: Callable[[int, int], tuple[_Input, _Input]],
         *,
         dtype: DTypeLike | None = None,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -124,10 +130,10 @@ class World:
         self,
         layout: Layout,
         op: _Op,
-        cells: ArrayLike,
-        values: ArrayLike,
+        cells: _Input,
+        values: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -148,34 +154,34 @@ class World:
     def gather(
         self,
         layout: Layout,
-        block: ArrayLike,
-        cells: ArrayLike,
+        block: _Input,
+        cells: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
         outside: _Outside = None,
     ) -> NDArray[Any]: ...
-    def allreduce(self, op: _Op, values: ArrayLike, *, tag: int | None = None, deadline: float | None = None) -> Any: ...
+    def allreduce(self, op: _Op, values: _Input, *, tag: int | None = None, deadline: float | None = None) -> Any: ...
     def exchange(
         self,
-        ranks: ArrayLike,
-        items: ArrayLike,
+        ranks: _Input,
+        items: _Input,
         *,
         among: Halo | None = None,
         tag: int | None = None,
         deadline: float | None = None,
     ) -> tuple[NDArray[Any], NDArray[np.int64]]: ...
     def allgather(
-        self, items: ArrayLike, *, tag: int | None = None, deadline: float | None = None
+        self, items: _Input, *, tag: int | None = None, deadline: float | None = None
     ) -> tuple[NDArray[Any], NDArray[np.int64]]: ...
     def broadcast(
-        self, data: ArrayLike | None, root: int | None = None, *, tag: int | None = None, deadline: float | None = None
+        self, data: _Input | None, root: int | None = None, *, tag: int | None = None, deadline: float | None = None
     ) -> Any: ...
     def step(self, *, deadline: float | None = None) -> Step: ...
     def checkpoint(
-        self, tag: int, rounds: Iterable[Scattered | Commit | int], items: ArrayLike, *, deadline: float | None = None
+        self, tag: int, rounds: Iterable[Scattered | Commit | int], items: _Input, *, deadline: float | None = None
     ) -> None: ...
     def wants_checkpoint(self) -> bool: ...
     def last_checkpoint(self) -> Checkpoint | None: ...
@@ -185,7 +191,7 @@ class World:
         items: range | None = None,
         dtype: DTypeLike | None = None,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
     ) -> NDArray[Any]: ...
     def refuse(self, why: object) -> NoReturn: ...
     def outcome(self, round: int, deadline: float | None = None) -> Commit | None: ...
@@ -207,9 +213,9 @@ class Pattern:
     def scatter(
         self,
         op: _Op,
-        values: ArrayLike,
+        values: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -218,9 +224,9 @@ class Pattern:
     def begin(
         self,
         op: _Op,
-        values: ArrayLike,
+        values: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,
@@ -228,9 +234,9 @@ class Pattern:
     ) -> Pending: ...
     def gather(
         self,
-        block: ArrayLike,
+        block: _Input,
         *,
-        out: NDArray[Any] | None = None,
+        out: _Array | None = None,
         tag: int | None = None,
         deadline: float | None = None,
     ) -> NDArray[Any]: ...
@@ -239,7 +245,7 @@ class Pattern:
 class Accumulation:
     @property
     def result(self) -> Scattered: ...
-    def add(self, cells: ArrayLike, values: ArrayLike) -> None: ...
+    def add(self, cells: _Input, values: _Input) -> None: ...
     def finish(self) -> Scattered: ...
     def __enter__(self) -> Accumulation: ...
     def __exit__(
@@ -304,7 +310,7 @@ class Scattered:
     def stats(self) -> dict[str, Any]: ...
     def touched(self) -> tuple[NDArray[np.integer[Any]], NDArray[Any]]: ...
     def merge_into(self, block: _Arrays) -> None: ...
-    def read(self, cells: ArrayLike) -> NDArray[Any]: ...
+    def read(self, cells: _Input) -> NDArray[Any]: ...
 
 @final
 class Checkpoint:

@@ -76,7 +76,8 @@ impl<'py> Array<'py> {
     /// Like `new`, for those of a scatter. Those that are [untyped](Self::is_untyped) take the type of `out`.
     pub fn of_values(given: &Bound<'py, PyAny>, out: Option<&Bound<'_, PyAny>>) -> PyResult<Array<'py>> {
         let values = Array::new(given, "values")?;
-        let item = out.filter(|_| values.is_untyped).and_then(|out| {
+        let out = out.filter(|_| values.is_untyped).map(|out| viewed(out, "out")).transpose()?;
+        let item = out.and_then(|out| {
             let first = out.cast::<PyList>().map_or(Some(out.clone()), |list| list.iter().next())?;
             item_of(&first.cast::<PyUntypedArray>().ok()?.dtype())
         });
@@ -150,9 +151,39 @@ pub(crate) fn unmasked<'py>(given: &Bound<'py, PyAny>, name: &str) -> PyResult<B
     if given.is_exact_instance_of::<PyUntypedArray>() {
         return Ok(given.clone());
     }
+    // A library's own conversion knows more of its types than DLPack does.
+    let given = if is_foreign(given)? && given.hasattr("__array__")? {
+        given
+            .py()
+            .import("coscatter._dlpack")?
+            .call_method1("check_device", (given, name))
+            .map(|_| given.clone())?
+    } else if is_foreign(given)? {
+        viewed(given, name)?
+    } else {
+        given.clone()
+    };
     match given.py().import("coscatter._masks")?.call_method1("converted", (given,))?.extract()? {
         (array, false) => Ok(array),
         _ => Err(usage(format!("{name} is a masked array, or holds one; pass only the items that count"))),
+    }
+}
+
+fn is_foreign(given: &Bound<'_, PyAny>) -> PyResult<bool> {
+    Ok(!given.is_instance_of::<PyUntypedArray>() && given.get_type().hasattr("__dlpack__")?)
+}
+
+/// NumPy's view of an array of another library, or a list of those for a list of such arrays. All else stays as it is.
+pub(crate) fn viewed<'py>(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    let view = |it: Bound<'py, PyAny>| match is_foreign(&it)? {
+        true => given.py().import("coscatter._dlpack")?.call_method1("view_of", (it, name)),
+        false => Ok(it),
+    };
+    match given.cast_exact::<PyList>() {
+        Ok(list) if list.iter().next().map_or(Ok(false), |first| is_foreign(&first))? => {
+            Ok(PyList::new(given.py(), list.iter().map(view).collect::<PyResult<Vec<_>>>()?)?.into_any())
+        }
+        _ => view(given.clone()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! From the arguments of `checkpoint` and `restore` to the library's bytes. `coscatter/_items.py` judges the arrays.
 
-use crate::arrays::unmasked;
+use crate::arrays::{unmasked, viewed};
 use crate::errors::{is_outcome, unless_unfit, usage};
 use crate::pinned::Pinned;
 use crate::read_only::ReadOnly;
@@ -109,7 +109,7 @@ pub(crate) fn restore<'py>(
     items: Bound<'py, PyAny>,
     [dtype, out]: [Option<Argument<'_, 'py>>; 2],
 ) -> PyResult<Bound<'py, PyAny>> {
-    let py = items.py();
+    let (py, out) = (items.py(), out.map(|out| viewed(out, "out")).transpose()?);
     let (out, bytes): (Bound<'_, PyAny>, Bound<'_, PyArray1<u8>>) = py
         .import("coscatter._items")?
         .call_method1("to_restore", (&items, saved.item_bytes(), dtype, out))?

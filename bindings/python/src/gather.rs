@@ -1,6 +1,6 @@
 //! From the arguments of `gather` to its values.
 
-use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, with_index};
+use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, viewed, with_index};
 use crate::cells;
 use crate::errors::{shown, usage};
 use crate::layout::Layout;
@@ -11,6 +11,7 @@ use coscatter::{Element, Index, Item, Stats, TakenType, Type, World, with_elemen
 use numpy::prelude::*;
 use numpy::{PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 /// The arguments, unchecked. Were pyo3 to refuse one, it would leave the other ranks waiting.
 pub(crate) struct Call<'a, 'py> {
@@ -52,7 +53,11 @@ pub(crate) fn arrays<'py>(
     wanted: Option<Argument<'_, 'py>>,
 ) -> PyResult<(Array<'py>, Bound<'py, PyAny>, Option<TakenType>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
-    let parts = grid::parts_as_stored(inputs[0], layout, rank)?.filter(|parts| !parts.is_empty());
+    let wanted = wanted.map(|out| viewed(out, "out")).transpose()?;
+    let wanted = wanted.as_ref();
+    let listed =
+        if inputs[0].is_instance_of::<PyList>() { viewed(inputs[0], "block")? } else { inputs[0].clone() };
+    let parts = grid::parts_as_stored(&listed, layout, rank)?.filter(|parts| !parts.is_empty());
     let block = match &parts {
         Some(parts) => grid::joined(parts)?,
         None => grid::as_stored(&unmasked(inputs[0], "block")?, layout, rank)?,
@@ -88,6 +93,7 @@ pub(crate) fn arrays<'py>(
     }
     let arrays = inputs[usize::from(parts.is_some())..].iter().copied().chain(parts.iter().flatten());
     for given in arrays.filter(|_| wanted.is_some()) {
+        let given = if given.hasattr("__array__")? { given.clone() } else { viewed(given, "cells")? };
         if numpy.call_method1("may_share_memory", (&out, given))?.is_truthy()? {
             return Err(usage("out overlaps block or cells"));
         }

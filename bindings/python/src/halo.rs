@@ -1,6 +1,6 @@
 //! Ghost cells and shared nodes.
 
-use crate::arrays::{Array, item_of, with_index};
+use crate::arrays::{Array, item_of, viewed, with_index};
 use crate::errors::{
     add_cause, converted, describe, is_complaint, quoted, raise, reason, unless_unfit, usage,
 };
@@ -214,6 +214,7 @@ impl<'py> Fields<'py> {
             Err(_) => vec![(nth, field)],
         };
         for (nth, field) in given.iter().enumerate().flat_map(arrays) {
+            let field = viewed(&field, "a field")?;
             let unfit =
                 || usage(format!("field {nth} (from 0) is no writeable, unmasked array of 32 or 64 bits"));
             let array = field.cast::<PyUntypedArray>().map_err(|_| unfit())?;

@@ -1,6 +1,6 @@
 //! An array of the caller's that takes this rank's block of a result.
 
-use crate::arrays::{dtype_of, flat_view, item_of, span};
+use crate::arrays::{dtype_of, flat_view, item_of, span, viewed};
 use crate::errors::{shown, usage};
 use crate::grid;
 use crate::pinned::Pinned;
@@ -61,6 +61,7 @@ pub(crate) enum Block<'py> {
 
 impl<'py> Block<'py> {
     pub fn new((block, name): (&Bound<'py, PyAny>, &str), layout: &Layout, rank: usize) -> PyResult<Self> {
+        let block = &viewed(block, name)?;
         let parts = match grid::parts_as_stored(block, layout, rank)? {
             Some(parts) => parts,
             None => match grid::as_stored(block, layout, rank)? {
