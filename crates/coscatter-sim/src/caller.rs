@@ -218,7 +218,7 @@ impl Caller {
         } else if let Some(plan) = around.judge.shape(round).plan.as_ref().filter(|_| blunder != Some(3)) {
             let (begun, call, digest) = Stepper::begin(plan, self.rank, (rng, blunders), &mut self.halos);
             stepper = Some(begun);
-            (call, digest.map_or(Submission::BadInput, Submission::Step))
+            (call, digest.map_or(Submission::RefusedStep, Submission::Step))
         } else if is_gather && !scatters_instead {
             let lent = (receipt.clone(), output.insert(Output::default()).clone());
             self.gather((around.scenario, &around.judge.shape(round), round), rng, blunder, lent)

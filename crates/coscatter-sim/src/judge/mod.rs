@@ -51,6 +51,8 @@ pub enum Submission {
     Checkpoint(Terms, Arc<[u8]>),
     /// A step or a lone halo, with a digest of its calls. Their values are checked by its caller.
     Step(u64),
+    /// One that makes some of its calls, and then has bad input.
+    RefusedStep,
     BadInput,
     Close,
 }
@@ -462,14 +464,17 @@ impl Judge {
             _ => None,
         };
         let step = |rank: &Rank| match calls.get(rank) {
-            Some((_, Submission::Step(digest))) => Some(digest),
+            Some((_, Submission::Step(digest))) => Some(Some(digest)),
+            Some((_, Submission::RefusedStep)) => Some(None),
             _ => None,
         };
         match fault {
             Fault::BadInput { rank, .. } if let Some(terms) = terms(rank) => {
                 self.may_lack_rounds(*rank, terms)
             }
-            Fault::BadInput { rank, .. } => matches!(calls.get(rank), Some((_, Submission::BadInput))),
+            Fault::BadInput { rank, .. } => {
+                matches!(calls.get(rank), Some((_, Submission::BadInput | Submission::RefusedStep)))
+            }
             Fault::Mismatch { rank, other, .. } => {
                 intent(rank) != intent(other) || terms(rank) != terms(other) || step(rank) != step(other)
             }
