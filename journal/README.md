@@ -83,6 +83,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [patterns](patterns.md) | How do rounds with fixed indices move only values, and never give a stale answer? |
 | [halos](halos.md) | How are ghost cells and shared nodes merged in one round, and writes added as they come? |
 | [steps](steps.md) | How do many halos and allreduces share one commit, and each wait only for its neighbours? |
+| [records](records.md) | How do an exchange, a broadcast and an allgather work, and how fast is a whole particle code without MPI? |
 | [on-demand](on-demand.md) | How are writes partitioned that a callback makes, when nobody knows their number and each reading is dear? |
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
 | [own-writes](own-writes.md) | How do a rank's own writes reach its block without the pool, and what does that cost beside a plain loop? |

@@ -18,26 +18,48 @@ The price is promise 33: a rank sees values of a round that may yet fail. So ste
 
 ## Figures
 
-Microseconds, bare, in two runs. Each rank is pinned, but the machine had three to five busy threads for each core, and only six cores were to be had.
-So the bars' own shapes, 1x8, 4x2 and 8x4, have not been run. `CORES="0 1 2 3" bench/steps ./step SHAPE SIDE one:mpi one:in one:alone` gives a row.
+Microseconds, bare, on a quiet machine of 32 AMD cores, with each rank pinned: the median of three runs, and in brackets the worst.
+`CORES="0 1 ..." bench/steps ./step SHAPE SIDE one:mpi one:in one:alone shared:mpi shared:in` gives two rows.
 
 | one sum, the median of the slowest rank | MPI | in a step | over MPI (bar 1.35; 2 for tiny boxes on one host) | alone | over MPI (bar 2.5; 80 µs there) |
 |---|--:|--:|--:|--:|--:|
-| ghosts, 1x4, 8^3 | 4.8, 5.1 | 21, 24 | **4.5** | 68, 72 | |
-| 1x4, 64^3 | 104, 98 | 149, 147 | **1.47** | 207, 208 | 2.1 |
-| 2x2, 8^3 | 44, 45 | 57, 59 | 1.30 | 244, 235 | **5.4** |
-| 2x2, 64^3 | 192, 196 | 210, 214 | 1.09 | 358, 387 | 1.9 |
-| 3x2, 8^3 | 76, 80 | 97, 98 | 1.25 | 344, 345 | **4.4** |
-| 3x2, 64^3 | 259, 257 | 264, 263 | 1.02 | 490, 548 | 2.0 |
-| shared nodes, 1x4, 8^3 | 3.2, 3.4 | 18, 19 | **5.6** | | |
-| 1x4, 64^3 | 56, 53 | 87, 92 | **1.64** | | |
-| 3x2, 8^3 | 67, 67 | 78, 84 | 1.21 | | |
-| 3x2, 64^3 | 142, 156 | 218, 216 | **1.46** | | |
-| an allreduce of one value, 1x4 | 1.7, 1.4 | 13, 15 | | | |
-| 3x2 | 65, 71 | 82, 93 | | | |
+| ghosts, 1x8, 8^3 | 7.0 | 43 (47) | **6.1** | **147** (163) | |
+| 1x8, 64^3 | 164 | 297 (299) | **1.81** | 402 (406) | 2.45 |
+| 4x2, 8^3 | 119 | 167 (173) | **1.40** | 414 (434) | **3.5** |
+| 4x2, 64^3 | 385 | 471 (472) | 1.22 | 686 (739) | 1.8 |
+| 8x4, 8^3 | 292 | 357 (361) | 1.22 | 773 (778) | **2.6** |
+| 8x4, 64^3 | 649 | 812 (832) | 1.25 | 1,247 (1,286) | 1.9 |
+| shared nodes, 1x8, 8^3 | 6.3 | 39 (41) | **6.2** | | |
+| 1x8, 64^3 | 100 | 187 (188) | **1.87** | | |
+| 4x2, 8^3 | 117 | 158 (160) | 1.35 | | |
+| 4x2, 64^3 | 217 | 311 (320) | **1.43** | | |
+| 8x4, 8^3 | 279 | 342 (345) | 1.23 | | |
+| 8x4, 64^3 | 515 | 794 (815) | **1.54** | | |
 
-Between hosts the slowest 1% of calls in a step took 0.6 to 1.5 times MPI's, against a bar of 2. For tiny boxes on one host they took 7 to 8 times.
-On 1x4, Fortran adds about 1 µs to a call from C, and Python 7 to 10.
+The slowest 1% of calls in a step took 0.9 to 1.7 times MPI's, against a bar of 2. For tiny boxes on one host they took 6 to 9 times.
+On 1x4, Fortran adds about 1 µs to a call from C, and Python 7 to 10. [The coastal model](records.md#the-coastal-model) shows what all this costs a whole program.
+
+### Where a tiny sum's time goes
+
+On a busier machine of the same kind, 1x8 with 8^3 took 23 µs against MPI's 5.5. Why the quiet one needs twice that is not known.
+These are samples of `perf` on the busier one, by the names of their functions. No function has over 1.4 µs.
+
+| µs a call | what | would mailboxes save it? |
+|--:|---|---|
+| 3.6 | packing and merging | no |
+| 2.9 | allocating, for frames and for the checked fields | a part |
+| 2.7 | waiting for neighbours | no |
+| 2.5 | the signal mask, the floating-point mode and `getpid` (promises 19, 20 and 22) | most, if the caller never enters the engine |
+| 2.1 | checking the fields, and the C interface | no |
+| 1.6 | checksums, channels, rings and the letters' names | yes |
+| 2.9 | the engine's turns, `epoll`, and all else | most |
+
+So the frames themselves are the smaller part. Mailboxes that the node reads would save about 3 µs. To reach the bar, the caller must trade letters past the engine, and remember its checked fields.
+That would be a second protocol, which the simulator does not run, for 20 to 35 µs a call. It was not built.
+
+### Earlier runs
+
+These two tables are from a machine with three to five busy threads for each core, in two runs.
 
 | a time step with 0.9 ms of computing (`CALLS=6 LAPS=15`, `step150`) | MPI | each call alone | a step for each (bar 1.25 times MPI) | one step for all |
 |---|--:|--:|--:|--:|
@@ -72,15 +94,15 @@ These are means, which other programs disturb far more than medians: MPI's 1,649
 
 ## Checks
 
-- **The model** (`cargo run -p coscatter-check -- steps`) came before the code. Three ranks make any two calls, and letters arrive in any order: about 98,000 states for each shape of tree.
-  No step hangs, no value is wrong, and a veto and a commit are never both proposed, though a rank may take back its yes. Each of six planted flaws is found.
+- **The model** (`cargo run -p coscatter-check -- steps`) came before the code. Three ranks make any two calls, and letters arrive in any order: about 142,000 states for each shape of tree.
+  No step hangs, no value is wrong, and a veto and a commit are never both proposed, though a rank may take back its yes. Each of seven planted flaws is found.
 - **The simulator** (`cargo xtask sim --steps`) checks every delivered value against the sequential answer, in steps that later fail too. About 2,300 seeds passed, under all fault mixes.
   Five planted bugs were each caught within 300 seeds: no retraction, no questions, and a letter taken whatever its round, its name or its turn.
   It does not run the short turns or the muted alarm, which belong to the runtime. The tests with real processes do.
 
 ## Left to do
 
-- **Mailboxes.** Within a host a letter is still a frame, which is the largest miss above. In the trial, two shared buffers for each neighbour halved a small time step.
+- **Mailboxes**, as above. In the trial, two shared buffers for each neighbour halved a small time step. They would also save two of the four copies of a long letter, which is the miss at 64^3.
   They need room beside the pool, a bell for a reader who sleeps, a second look at the stamp after reading, and a question from every rank that has waited 100 ms, which the model must learn.
 - A lone allreduce is still two rounds of the data path, and could be a step of one exchange.
-- Times on a quiet machine, in the bars' shapes, with long time steps, and on many hosts.
+- Times with long time steps, and on many hosts.

@@ -1,16 +1,17 @@
 # Rounds that store nothing still wait for the disk
 
-**Decision.** For now a gather, an allreduce and an unstored scatter keep their syncs. Leaving out the log's alone lets a power loss stop a job that has lost no disk, against promise 13.
-A design that might avoid that is given below. It has been neither checked nor built.
+**Decision.** Rounds that store nothing keep their syncs. Without the log's, [no recovery of any design](#no-recovery-can-do-without) keeps both promises 4 and 5, and each of the other two holds a promise of its own.
+A program that makes many such rounds puts them in a [step](steps.md), which pays once.
 
 | option | syncs of an allreduce on 6 ranks | of them in a row | what it costs |
 |---|--:|--:|---|
 | **As it is** | 16, measured | 3 | |
 | Voters acknowledge such a commit unsaved, and nothing else is saved for it | 0 | 0 | The model check loses that commit, and finds a stop with all disks sound. |
 | The same, but written without a sync | 0 | 0 | The same after a power loss. It only helps against kills. |
+| Each rank saves its yes, and nobody the commit | 6 | 1 | The same, once a disk is lost too. |
 | Ranks do not save such a commit before they report it | 10 | 2 | Beyond the tolerated losses of disks, it can be forgotten unnoticed. Not built. |
 | Voters also do not try their disks before they vote | 5 | 1 | If most voters' disks fail, the round waits instead of failing as *disk*. Not built. |
-| A stored round first has the voters save what is unsaved | 0, and 5 more for the next stored round | 0 | Such commits can be forgotten when most voters restart. Not checked. |
+| A stored round first has the voters save what is unsaved | 0, and 5 more for the next stored round | 0 | Such a commit can be reported as failed when most voters lose power. See below. |
 
 The other counts are calculated. The first is the difference between 100 and 300 allreduces on three pretend hosts, under `strace -f -e trace=fdatasync`.
 
@@ -31,11 +32,28 @@ The other counts are calculated. The first is the difference between 100 and 300
 
 The same bounds without the flaw find nothing, in 5,050 states. Without step 2 the gather's commit is simply lost, and is then reported as failed, which the reference rules out too.
 
+## No recovery can do without
+
+The stop above could be mended, and round numbers could be leased ahead on the disk. The lost commit cannot. Take two runs, in which rank 0 has voted yes and then the other two lose power:
+
+- In one, they had voted, logged the commit and told their callers.
+- In the other, one of them had never made the call.
+
+The disks and the survivor are the same in both. To fail the round breaks promise 4 in the first, and to commit it breaks promise 5 in the second. A third answer, *unknown*, breaks promise 7.
+`cargo xtask model gathers` looks for such pairs of runs, on three ranks (`unsaved.rs`):
+
+| synced in the round | ranks without power | a disk is lost too | two runs that need different answers |
+|---|--:|---|---|
+| the log, as today | 3 | yes | none |
+| nothing | 1 | yes | none |
+| nothing | 2 | no | **found** |
+| every yes | 3 | no | none |
+| every yes | 3 | yes | **found** |
+
+An unstored scatter is a scatter, of which the brief says that it commits everywhere or is reported failed everywhere. So the sync stays.
+
 ## What is left to try
 
-Vetoes that failing disks acknowledge unsaved have the same shape. No rank votes yes until most voters have saved all that it has heard (`may_vote_yes`), and a recovery excuses logs for lacking only such vetoes.
-The last option extends that to any run of rounds that store nothing. Three things must then be settled in the model first:
-
-- No label and no saved state may name an unsaved commit, or the recovery must excuse it without excusing an old disk.
-- A recovery fails one round beyond the newest saved log. After a run of unsaved commits it would use their numbers again, while a paused process may still know them.
-- Where locks do not reach across machines, a save is what shows a hung process that it has been replaced. Rounds without one would not notice.
+- The first sync could begin when the round is called, and so be hidden in a step. But a disk that fails later in a long step would then make it wait, where the reference says *disk*.
+- Promise 4 could exempt rounds that store nothing when most voters lose power. That is for users to ask for. Labels must then name no unsaved commit, a recovery must not use
+  such rounds' numbers again, and a hung process needs another way than a save to learn that it has been replaced.

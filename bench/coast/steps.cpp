@@ -72,7 +72,7 @@ static Vec<double> recut(const Vec<Box> &from, const Vec<double> &field, const V
 struct Job : Patch {
     Model &m;
     Vec<Cuts> cuts; // None before the first balance, and then one.
-    Layout grid, clock_cell;
+    Layout grid, stored;
     Halo near, wide; // With one layer of ghosts, and with two.
     Vec<int> owners;
     Vec<Particle> migrants;
@@ -118,7 +118,7 @@ struct Job : Patch {
         if (now.step % m.rebalance == 0) balance(), clock.lap(REBALANCE);
     }
 
-    // Rank 0 writes the flood map. A checkpoint has the particles as its items, and names the map and the time as results.
+    // Rank 0 writes the flood map. A checkpoint has the particles as its items, and names a result with the map and the time.
     void save(Clock &clock) {
         Vec<Box> on_first(size, Box{});
         on_first[0] = {0, m.ny, 0, m.nx};
@@ -128,37 +128,38 @@ struct Job : Patch {
             if (!file || fwrite(whole.data(), 8, whole.size(), file) != whole.size() || fclose(file)) perror("flood.bin"), exit(2);
         }
         clock.lap(OUTPUT);
-        Vec<int32_t> cells;
-        mine.each([&](int j, int i) { cells.push_back(j), cells.push_back(i); });
-        uint64_t rounds[] = {store(grid, cells, peak), store(clock_cell, {0}, {now.t})};
-        coscatter_options options{};
-        options.tag = now.step;
-        check(coscatter_checkpoint(world, rounds, 2, all.data(), all.size(), sizeof(Particle), &options)), clock.lap(CHECKPOINT);
-    }
-    static uint64_t store(const Layout &layout, const Vec<int32_t> &cells, const Vec<double> &values) {
-        Result result;
+        Vec<double> values = peak;
+        values.push_back(now.t);
+        Result state;
         coscatter_block block;
-        check(coscatter_scatter(world, layout, COSCATTER_MAX, coscatter_array_of(cells), coscatter_array_of(values), nullptr, result.anew()));
-        return check(coscatter_describe(result, &block)), block.round;
+        coscatter_options options{};
+        check(coscatter_scatter(world, stored, COSCATTER_MAX, coscatter_array_of(stored_cells()), coscatter_array_of(values), nullptr, state.anew()));
+        check(coscatter_describe(state, &block)), options.tag = now.step;
+        check(coscatter_checkpoint(world, &block.round, 1, all.data(), all.size(), sizeof(Particle), &options)), clock.lap(CHECKPOINT);
+    }
+    // This rank's nodes, and then the time. Their layout stays the same when the boxes change.
+    Vec<uint64_t> stored_cells() const {
+        Vec<uint64_t> cells;
+        mine.each([&](int j, int i) { cells.push_back(uint64_t(j) * m.nx + i); });
+        return cells.push_back(uint64_t(m.ny) * m.nx), cells;
     }
     void start() {
         if (rank == 0) m.read_shore();
         check(coscatter_broadcast(world, 0, m.shore.data(), 8 * m.shore.size(), nullptr));
-        check(coscatter_layout_blocks(world, 1, 1, clock_cell.anew()));
+        check(coscatter_layout_blocks(world, uint64_t(m.ny) * m.nx + 1, 1, stored.anew()));
         coscatter_saved saved;
         patiently([&] { return coscatter_last_checkpoint(world, &saved); });
         if (saved.round) {
-            uint64_t first = saved.items * rank / size, count = saved.items * (rank + 1) / size - first, cell = 0;
+            uint64_t first = saved.items * rank / size, count = saved.items * (rank + 1) / size - first;
             all.resize(count), now.step = saved.tag;
             patiently([&] { return coscatter_restore(world, saved.round, first, all.data(), count, sizeof(Particle)); });
             balance();
-            Result map, time;
-            coscatter_block block;
-            patiently([&] { return coscatter_open(world, saved.rounds[0].round, grid, COSCATTER_F64, map.anew()); });
-            patiently([&] { return coscatter_open(world, saved.rounds[1].round, clock_cell, COSCATTER_F64, time.anew()); });
-            patiently([&] { return coscatter_read(time, &cell, 1, COSCATTER_F64, &now.t, 1); });
-            check(coscatter_local(map, COSCATTER_F64, &block));
-            std::copy_n((const double *)block.values, peak.size(), peak.begin());
+            Result state;
+            Vec<uint64_t> cells = stored_cells();
+            peak.resize(cells.size());
+            patiently([&] { return coscatter_open(world, saved.rounds[0].round, stored, COSCATTER_F64, state.anew()); });
+            patiently([&] { return coscatter_read(state, cells.data(), cells.size(), COSCATTER_F64, peak.data(), peak.size()); });
+            now.t = peak.back(), peak.pop_back();
         } else all = m.first_particles(rank, size), balance();
         fastest = m.fastest(all);
     }

@@ -1,7 +1,6 @@
 """Records as NumPy has them, which is one in each row of an array, and as the library moves them: bytes."""
 
 import ast
-import functools
 import math
 import zlib
 from typing import Any
@@ -13,16 +12,12 @@ from numpy.typing import NDArray
 from ._errors import UsageError
 from ._items import _bytes_of
 
+# The digests of the types of records so far. Describing a structure takes as long as a small exchange.
+_KINDS: dict[tuple[np.dtype[Any], tuple[int, ...]], int] = {}
 
-@functools.lru_cache(64)
+
 def _text_of(dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
     return repr((dtype_to_descr(dtype), shape)).encode()
-
-
-@functools.lru_cache(64)
-def _type_in(text: bytes) -> tuple[np.dtype[Any], tuple[int, ...]]:
-    descr, shape = ast.literal_eval(text.decode())
-    return descr_to_dtype(descr), shape
 
 
 def _array_of(items: Any) -> NDArray[Any]:
@@ -32,8 +27,10 @@ def _array_of(items: Any) -> NDArray[Any]:
 def to_send(items: Any) -> tuple[NDArray[Any], NDArray[np.uint8], int, int]:
     """The array, which is a copy only if it is not in C order, its bytes, the size of a record, and a digest of its type."""
     array = _array_of(items)
-    row = array.shape[1:]
-    return array, _bytes_of(array), array.itemsize * math.prod(row), zlib.crc32(_text_of(array.dtype, row))
+    its_bytes, row = _bytes_of(array), (array.dtype, array.shape[1:])
+    if row not in _KINDS:
+        _KINDS[row] = zlib.crc32(_text_of(*row))
+    return array, its_bytes, array.itemsize * math.prod(row[1]), _KINDS[row]
 
 
 def arrived(its_bytes: NDArray[np.uint8], count: int, like: NDArray[Any]) -> NDArray[Any]:
@@ -55,7 +52,8 @@ def described(its_bytes: NDArray[np.uint8], description: bytes) -> Any:
     """What the root has given."""
     if not description:
         return its_bytes.tobytes()
-    dtype, shape = _type_in(description)
+    descr, shape = ast.literal_eval(description.decode())
+    dtype = descr_to_dtype(descr)
     if dtype.hasobject:
         raise UsageError("the root of a broadcast has described Python objects")
     return np.ndarray(shape, dtype, its_bytes)[()]

@@ -51,7 +51,10 @@ def a_broadcast_gives_what_the_root_has(world: World) -> None:
 
 
 def the_calls_are_parts_of_a_step(world: World) -> None:
-    halo, before = world.halo(Layout.blocks(3, 3), 1), world.status()["decided"]
+    halo = world.halo(Layout.blocks(3, 3), 1)
+    with pytest.raises(StepFailed, match="not its neighbour"), world.step():
+        world.exchange([2], [0.5], among=halo)
+    before = world.status()["decided"]
     with world.step():
         field = np.ones(3)
         with halo.begin("sum", field):
@@ -59,8 +62,6 @@ def the_calls_are_parts_of_a_step(world: World) -> None:
         assert list(arrived) == ([0, 1, 2] if world.rank == 1 else []) and field[1] == 2 + world.rank % 2
         assert world.broadcast(world.allgather(counts.sum())[0], root=2).tolist() == [0, 3, 0]
     assert world.status()["decided"] == before + 1
-    with pytest.raises(StepFailed, match="not its neighbour"), world.step():
-        world.exchange([2], [0.5], among=halo)
 
 
 def bad_input_on_one_rank_fails_the_call_on_all(world: World) -> None:
