@@ -47,15 +47,15 @@ These are samples of `perf` on the busier one, by the names of their functions. 
 | µs a call | what | would mailboxes save it? |
 |--:|---|---|
 | 3.6 | packing and merging | no |
-| 2.9 | allocating, for frames and for the checked fields | a part |
-| 2.7 | waiting for neighbours | no |
-| 2.5 | the signal mask, the floating-point mode and `getpid` (promises 19, 20 and 22) | most, if the caller never enters the engine |
-| 2.1 | checking the fields, and the C interface | no |
-| 1.6 | checksums, channels, rings and the letters' names | yes |
-| 2.9 | the engine's turns, `epoll`, and all else | most |
+| 3.4 | frames: names, checksums, channels and rings | yes |
+| 2.8 | the signal mask, the floating-point mode and `getpid` (promises 19, 20 and 22) | most, if the caller never enters the engine |
+| 2.8 | the engine's turns, `epoll`, and all else | the same |
+| 2.7 | waiting for neighbours | a part |
+| 2.4 | allocating, for frames and for the checked fields | a part |
+| 0.7 | checking the fields, and the C interface | no |
 
-So the frames themselves are the smaller part. Mailboxes that the node reads would save about 3 µs. To reach the bar, the caller must trade letters past the engine, and remember its checked fields.
-That would be a second protocol, which the simulator does not run, for 20 to 35 µs a call. It was not built.
+So mailboxes that the node reads would save about 5 µs, and leave three times MPI's time. To reach the bar, the caller must trade letters past the engine.
+That would be a second protocol, which the simulator does not run, for 15 to 30 µs a call. It was not built.
 
 ### Earlier runs
 
