@@ -154,6 +154,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [permit-reserved](permit-reserved.md) | How does a job begin only once when two starts race, or its launcher outlives its store? |
 | [world-id](world-id.md) | How do the cases of a script stay apart when a rank fails? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
+| [restarting-mpi](restarting-mpi.md) | How does a program that needs MPI outlive a rank or a machine? |
 | [bindings](bindings.md) | How do four languages offer one contract? |
 | [grids](grids.md) | How is a global (i, j, k) turned into an owner and a place, for any boxes? |
 | [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |

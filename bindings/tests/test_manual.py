@@ -42,11 +42,12 @@ PETSC = example("docs/porting.md", "VecGetOwnershipRanges")
 NEW_JOB = example("docs/running.md", "coscatter new")
 MACHINE = example("docs/running.md", "--node $NODE")
 SBATCH = example("docs/running.md", "sbatch")
+SALLOC = example("docs/running.md", "salloc")
 SPARE = example("docs/recovery.md", "--spare")
 DRAIN = example("docs/recovery.md", "coscatter drain")
 SHARING_OUT = example("docs/recovery.md", "saved.items")
 STATUS = example("docs/observing.md", "coscatter status")
-WITH_OWN_TESTS = [PETSC, NEW_JOB, MACHINE, SBATCH, SPARE, DRAIN, SHARING_OUT, STATUS]
+WITH_OWN_TESTS = [PETSC, NEW_JOB, MACHINE, SBATCH, SALLOC, SPARE, DRAIN, SHARING_OUT, STATUS]
 
 # These build the project, so they can't run inside its tests. `cargo xtask test` installs in both ways before it
 # gets here. Only the demo is run by no test: it needs 32 launchers and a release build of its own.
@@ -131,6 +132,13 @@ def test_the_batch_script_runs_the_program(shell, tmp_path):
     need("slurmctld", "slurmd", "sbatch", "munged")
     need_namespaces()
     shell(SBATCH, under=[ROOT / "examples/slurm/pretend-cluster"])
+    assert (tmp_path / "running").exists()
+
+
+def test_the_launcher_for_mpi_runs_the_program_in_an_allocation(shell, tmp_path):
+    need("slurmctld", "slurmd", "salloc", "munged")
+    need_namespaces()
+    shell(SALLOC, under=["env", "NODES=4", ROOT / "examples/slurm/pretend-cluster"])
     assert (tmp_path / "running").exists()
 
 

@@ -11,9 +11,18 @@ use std::process::ExitCode;
 pub struct Args {
     /// The job's store on rank 0's machine [default: the temporary one that `coscatter run` takes for that id]
     folder: Option<PathBuf>,
+    /// The id that `coscatter run --mpi` has just drawn. It starts this on each machine, for that of rank 0.
+    #[arg(long, hide = true, requires = "folder")]
+    drawn: Option<String>,
 }
 
 pub fn write(args: &Args) -> Result<ExitCode> {
+    if let Some((id, folder)) = args.drawn.as_ref().zip(args.folder.as_ref()) {
+        if coscatter::Config::partly_from_env()?.rank == 0 {
+            coscatter::observe::make_job(folder, id)?;
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
     let id = coscatter::new_job(args.folder.as_deref())?;
     if args.folder.is_none() {
         TemporaryStore::permit(&id)?;

@@ -6,13 +6,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const SEVERAL: &str = "Several machines";
+const MPI: &str = "MPI";
 const FAULTS: &str = "Faults";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("place").args(["node", "first_rank", "spare"]))]
 #[command(after_long_help = include_str!("../help/run.txt"))]
 pub struct Args {
-    /// How many ranks to start on this machine
+    /// How many ranks to start on this machine, or with --mpi in all
     #[arg(short = 'n', long, value_parser = clap::value_parser!(u32).range(1..))]
     pub ranks: u32,
     /// Pretend that they are spread over this many hosts: TCP between those, shared memory within
@@ -55,6 +56,17 @@ pub struct Args {
     /// [default: the one that leads to the seeds]
     #[arg(long, help_heading = SEVERAL)]
     pub interface: Option<String>,
+
+    /// Start all ranks through this command, which may have options, and all again after any failure [default: mpirun]
+    #[arg(long, value_name = "COMMAND", num_args = 0..=1, require_equals = true, default_missing_value = "mpirun", help_heading = MPI)]
+    #[arg(conflicts_with_all = ["hosts", "place", "nodes", "size", "absorb", "via", "max_absence", "list_finished", "restart_on"])]
+    pub mpi: Option<String>,
+    /// The machines over which --mpi spreads the ranks evenly [default: a Slurm allocation's, or else the command's own choice]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "mpi", help_heading = MPI)]
+    pub machines: Vec<String>,
+    /// So many of them, the last, get ranks only in place of a machine that is lost
+    #[arg(long, default_value_t = 0, value_name = "COUNT", requires = "mpi", help_heading = MPI)]
+    pub spares: u32,
 
     /// How often each rank may be restarted. The program must know how to resume
     #[arg(long, default_value_t = 0, value_name = "COUNT", help_heading = FAULTS)]

@@ -35,7 +35,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
 
     let mut supervisor = Command::new(env::current_exe().context("cannot find my own program")?);
     supervisor.arg("supervise").arg(format!("--launcher={}", std::process::id()));
-    supervisor.env("COSCATTER_SIZE", place.size.to_string());
+    supervisor.envs(args.mpi.is_none().then(|| ("COSCATTER_SIZE", place.size.to_string())));
     // A supervisor that speaks to the job reads the settings as a rank does.
     supervisor.envs(place.is_partial().then_some(("COSCATTER_RANK", "0")));
     supervisor.envs(args.resize.then_some(("COSCATTER_RESIZE", "yes")));
@@ -124,7 +124,7 @@ fn raise_descriptor_limit(args: &Args) -> Result<()> {
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let needed = 2 * u64::from(args.ranks) + SPARE_DESCRIPTORS;
     ensure!(
-        args.no_labels || needed <= allowed,
+        args.no_labels || args.mpi.is_some() || needed <= allowed,
         "labelling the output of {} ranks takes {needed} file descriptors, but the limit is {allowed}; \
          raise it (ulimit -n), or pass --no-labels",
         args.ranks
@@ -136,10 +136,11 @@ fn is_set(variable: &str) -> bool {
     env::var_os(variable).is_some_and(|value| !value.is_empty())
 }
 
+/// Ranks under MPI's launcher find their own seeds and key, unless the user gives some.
 fn settle_seeds(args: &Args, place: Place, supervisor: &mut Command) -> Result<Option<SeedPort>> {
     if let Some(seeds) = &args.seeds {
         supervisor.env("COSCATTER_SEEDS", seeds);
-    } else if !is_set("COSCATTER_SEEDS") {
+    } else if !is_set("COSCATTER_SEEDS") && args.mpi.is_none() {
         ensure!(!place.is_partial(), "a job on several machines needs --seeds, the same on each");
         let port = SeedPort::reserve()?;
         supervisor.env("COSCATTER_SEEDS", port.address.to_string());
@@ -156,7 +157,7 @@ fn settle_key(args: &Args, place: Place, supervisor: &mut Command) -> Result<()>
         ensure!(!secret.trim_ascii().is_empty(), "the key file {} is empty", file.display());
         ensure!(file.is_file(), "each rank reads --key-file, so it can't be a pipe; use COSCATTER_KEY");
         supervisor.env_remove("COSCATTER_KEY").env("COSCATTER_KEY_FILE", std::path::absolute(file)?);
-    } else if !is_set("COSCATTER_KEY") && !is_set("COSCATTER_KEY_FILE") {
+    } else if !is_set("COSCATTER_KEY") && !is_set("COSCATTER_KEY_FILE") && args.mpi.is_none() {
         ensure!(
             !place.is_partial(),
             "a job on several machines needs the same key on each: make one with `coscatter key FILE`, \
@@ -189,6 +190,10 @@ fn settle_store(
         supervisor.args(given_settings().iter().map(|name| format!("--given={name}")));
         supervisor.arg("--temporary").arg(&store.0);
         return Ok((Some(store), lock));
+    } else if args.mpi.is_some() {
+        // MPI's launcher may start the ranks in another folder.
+        supervisor
+            .env("COSCATTER_STORE", std::path::absolute(env::var_os("COSCATTER_STORE").unwrap_or_default())?);
     }
     Ok((None, None))
 }

@@ -1,4 +1,4 @@
-//! `coscatter run`: starts the ranks of this machine, and nothing anywhere else.
+//! `coscatter run`: starts the ranks of this machine, and nothing anywhere else. With `--mpi`, MPI's launcher starts all.
 //!
 //! No process can clean up after its own SIGKILL, so there are two, and each cleans up after the other:
 //!
@@ -12,6 +12,7 @@ mod args;
 mod bookmark;
 mod input;
 mod launcher;
+mod mpi;
 mod nesting;
 mod output;
 mod port;

@@ -12,8 +12,8 @@ use signal_hook::consts::{
 use signal_hook::iterator::Signals;
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
-use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
@@ -22,6 +22,9 @@ pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 
 /// How the launcher tells the supervisor of a second request to stop.
 pub const HURRY: i32 = SIGALRM;
+
+/// A scheduler signals the processes of a job one by one, so a rank may die of a request to stop before we have it.
+pub const SIGNAL_LAG: Duration = Duration::from_millis(500);
 
 /// Catches the signals that are passed on to the ranks, SIGCHLD, and `more`. Call it before any thread starts.
 pub fn catch_signals(more: &[i32]) -> Result<Signals> {
@@ -52,6 +55,17 @@ pub fn reap() -> Option<(Pid, ExitStatus)> {
 pub fn has_children() -> bool {
     while reap().is_some() {}
     !process::wait(WaitOptions::NOHANG).is_err_and(|error| error == Errno::CHILD)
+}
+
+/// Covers the case that launcher and supervisor are killed at the same moment.
+pub fn die_with_us(command: &mut Command) {
+    let supervisor = process::getpid();
+    let arm = move || {
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if process::getppid() == Some(supervisor) { Ok(()) } else { Err(Errno::SRCH.into()) }
+    };
+    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(arm) };
 }
 
 /// Makes orphans among our descendants our children, and kills them all when it is dropped.

@@ -2,9 +2,10 @@
 
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
+use super::mpi::{self, Events};
 use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
-use super::process::{self, Descendants, ENDING, HURRY};
+use super::process::{self, Descendants, ENDING, HURRY, SIGNAL_LAG, die_with_us};
 use super::standby::{Change, Standby};
 use super::store::{TemporaryStore, advice_for_named_store};
 use anyhow::{Context, Result};
@@ -14,8 +15,7 @@ use coscatter::observe::{
     name_ranks, remove_stale_ids,
 };
 use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
-    test_kill_process_group,
+    Pid, Signal, getppid, kill_process_group, set_parent_process_death_signal, test_kill_process_group,
 };
 use signal_hook::consts::{SIGCHLD, SIGTSTP, SIGXFSZ};
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -28,9 +28,6 @@ use std::{env, io, thread};
 
 /// How long a rank has between our SIGTERM and our SIGKILL. Its children have as long after a good end.
 const LAST_WORDS: Duration = Duration::from_secs(2);
-
-/// A scheduler signals the processes of a job one by one, so a rank may die of a request to stop before we have it.
-const SIGNAL_LAG: Duration = Duration::from_millis(500);
 
 /// When thousands of ranks fail together, the first few say why.
 const MAX_FAILURES_NAMED: u32 = 8;
@@ -45,9 +42,12 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
 
     let output = Output::start().context("cannot start copying output")?;
     let descendants = Descendants::adopt()?;
-    let mut job = Job::new(&args.run, &output)?;
-    let (code, was_asked_to_stop) = (job.run(&signals, launcher_lives), job.is_asked_to_stop);
-    drop(job);
+    let (code, was_asked_to_stop) = if let Some(command) = &args.run.mpi {
+        mpi::run(&args.run, command, &output, Events::new(&signals, &launcher_lives))
+    } else {
+        let mut job = Job::new(&args.run, &output)?;
+        (job.run(&signals, launcher_lives), job.is_asked_to_stop)
+    };
     let job = LaunchedJob::of_launcher().context("the launcher has named no job")?;
     drop(descendants);
     remove_stale_ids();
@@ -59,7 +59,7 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     if let Some(store) = args.temporary.clone().map(TemporaryStore) {
         let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
         store.advice(&job.id, &args.given, arguments).into_iter().for_each(|advice| output.note(advice));
-    } else if code != 0 && job.is_drawn {
+    } else if code != 0 && job.is_drawn && args.run.mpi.is_none() {
         let arguments = env::args_os().skip(3);
         advice_for_named_store(arguments).into_iter().for_each(|advice| output.note(advice));
     }
@@ -529,15 +529,4 @@ impl<'a> Job<'a> {
         unsafe { command.env(Ledger::VARIABLE, self.ledger.path()).pre_exec(note) };
         command
     }
-}
-
-/// Covers the case that launcher and supervisor are killed at the same moment.
-fn die_with_us(command: &mut Command) {
-    let supervisor = getpid();
-    let arm = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() == Some(supervisor) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
-    };
-    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
-    unsafe { command.pre_exec(arm) };
 }

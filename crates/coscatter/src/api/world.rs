@@ -151,7 +151,7 @@ impl World {
         };
         // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.
         let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
-        if restarted && is_derived && !config.names_store() {
+        if restarted && is_derived && !config.names_store() && config.mpi_start.is_none() {
             let problem = "is not set, and ranks of an earlier run in this launch are still there; \
                            to restart a rank into their job, give all ranks COSCATTER_JOB and COSCATTER_STORE, or a key and COSCATTER_DURABILITY=bare";
             return Err(Error::bad_setting("COSCATTER_KEY", problem));

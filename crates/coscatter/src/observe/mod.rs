@@ -12,13 +12,13 @@ mod observer;
 mod recorder;
 
 pub use crate::bootstrap::config::{
-    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchedJob, TEMPORARY_STORE, is_temporary,
+    LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, LaunchedJob, MpiStart, TEMPORARY_STORE, is_temporary,
     known_seeds_variable,
 };
 pub use crate::bootstrap::store_folder::holds_unclosed_job;
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::os::ledger::Ledger;
-pub use crate::store::{grant_permit, job_in_store, read_in_store, write_in_store};
+pub use crate::store::{grant_permit, job_in_store, make_job, read_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
 pub use coscatter_control::{

@@ -46,7 +46,7 @@ pub use loose::{read_in_store, write_in_store};
 pub(crate) use owner::{Applicant, MAIN_WORLD, Refusal, Resumes, quoted, world_name};
 pub use path::sync as sync_folder;
 pub(crate) use permit::{Beginning, PermitFile};
-pub use permit::{grant as grant_permit, new_job};
+pub use permit::{grant as grant_permit, make_job, new_job};
 pub use restore::{Restored, restore_stores};
 pub(crate) use serving::Serving;
 

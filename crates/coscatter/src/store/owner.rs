@@ -40,8 +40,10 @@ pub(crate) struct Applicant {
     pub job: String,
     pub world: String,
     pub resumes: Resumes,
-    /// The running job is moving the rank to this process.
+    /// The running job, or a launcher that has ended its last start, is moving the rank to this process.
     pub has_lease: bool,
+    /// A digest of the start of all ranks that this is a part of, if that may have the store only once.
+    pub start: Option<u64>,
 }
 
 impl From<&str> for Applicant {

@@ -29,7 +29,11 @@ const SPENT: &str = "spent";
 pub fn new_job(store: Option<&Path>) -> Result<String> {
     let id = getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))?;
     let id = format!("{id:016x}");
-    let Some(store) = store else { return Ok(id) };
+    store.map_or(Ok(()), |store| make_job(store, &id)).map(|()| id)
+}
+
+/// Lets the new job with this `id` begin in `store`, unless that has the stores of a job.
+pub fn make_job(store: &Path, id: &str) -> Result<()> {
     let failure = |error| Error::from_io(format!("making a job in {}", store.display()), error);
     if let Some(job) = job_in_store(store) {
         let id = quoted(&job);
@@ -43,7 +47,7 @@ pub fn new_job(store: Option<&Path>) -> Result<String> {
                        stores, or to any name if they have none. Otherwise give another folder";
         return Err(failure(io::Error::other(problem)));
     }
-    grant(store, &id).map_err(failure).map(|()| id)
+    grant(store, id).map_err(failure)
 }
 
 /// Lets the job with this `id` begin in `store`.

@@ -2,6 +2,7 @@
 
 mod default_store;
 mod durability;
+mod mpi_start;
 mod seeds;
 mod start;
 mod table;
@@ -12,6 +13,7 @@ pub use crate::bootstrap::launchers::LAUNCHED_RANK;
 pub(crate) use crate::bootstrap::launchers::{LOCATOR, ancestors_below_launcher};
 pub use default_store::{TEMPORARY_STORE, is_temporary};
 pub use durability::Durability;
+pub use mpi_start::MpiStart;
 pub(crate) use seeds::MovedSeeds;
 pub use seeds::known_seeds_variable;
 pub use start::{LAUNCH, LAUNCHERS_RESTARTS, LaunchedJob};
@@ -126,6 +128,7 @@ pub struct Config {
     pub(crate) launch_id: Option<String>,
     /// If `coscatter run` has started this rank.
     pub(crate) start: Option<Box<Start>>,
+    pub(crate) mpi_start: Option<Box<MpiStart>>,
     /// It is the environment that has set `durability`, and not the program.
     is_durability_inherited: bool,
 }
@@ -169,6 +172,7 @@ impl Default for Config {
             temporary_folder: None,
             launch: None,
             start: None,
+            mpi_start: None,
             other_launcher: None,
             launch_id: None,
             is_durability_inherited: false,
@@ -229,7 +233,8 @@ impl Config {
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
         let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours).map(Box::new);
-        let mut config = Config { temporary_folder, start, ..Config::default() };
+        let mpi_start = as_text.get(MpiStart::VARIABLE).and_then(MpiStart::read).map(Box::new);
+        let mut config = Config { temporary_folder, start, mpi_start, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
             let value = value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?;
             match as_text.get(seeds::KNOWN).filter(|_| name == "COSCATTER_SEEDS") {

@@ -5,7 +5,7 @@
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::store_folder::StoreFolder;
-use crate::bootstrap::world_id::{Joining, Origin};
+use crate::bootstrap::world_id::{Joining, Origin, digest};
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::ledger::Ledger;
@@ -119,12 +119,15 @@ fn open_here(config: &Config, joining: &Joining) -> Result<Opening> {
         Origin::Launch(_) if find_permit().is_none_or(|it| it.is_free()) => Resumes::Recorded,
         Origin::Launch(_) | Origin::Given => Resumes::Unrecorded,
     };
-    let has_lease = crate::observe::has_lease(config);
+    let mpi_start = config.mpi_start.as_deref().filter(|it| it.job == *job);
+    let has_lease = crate::observe::has_lease(config) || mpi_start.is_some_and(|it| it.fences);
+    // A program that sets the id itself, or raises its count of restarts, means to resume.
+    let start = mpi_start.filter(|_| !config.sets_job()).map(|it| digest(&(&it.name, config.restarts)));
     // When a job shrinks in place, the last owner of this folder may be a survivor that has yet to leave its world.
     if config.resize && !has_lease {
         await_release(place.path(), config.join_timeout / 2);
     }
-    let applicant = Applicant { job: job.clone(), world: world.clone(), resumes, has_lease };
+    let applicant = Applicant { job: job.clone(), world: world.clone(), resumes, has_lease, start };
     let (mut store, found) = match Store::try_open(place.clone(), applicant) {
         Ok(opened) => opened,
         Err(error) if error.get_ref().is_some_and(|it| it.is::<Refusal>()) => {
