@@ -79,6 +79,9 @@ def buffers_stay_within_the_budget(history):
             history.counts.update(["calls with several sweeps"] * (usage["sweeps"] > 1))
             if links := usage.get("links"):
                 history.counts[f"calls on {links} links"] += 1
+                is_twice = usage["passes"] == 1 and usage["sorted"] > history.job["writes"] / 2
+                history.counts.update([f"calls that partitioned twice on {links} links"] * is_twice)
+                history.counts.update([f"calls that streamed on {links} links"] * (usage["streamed"] > 0))
                 history.counts.update([f"calls that waited for room on {links} links"] * (usage["stalls"] > 0))
                 history.counts.update([f"calls of several passes on {links} links"] * (usage["passes"] > 1))
             if usage["buffers"] > process.settings["budget"]:

@@ -75,6 +75,7 @@ class Process(Follower):
         options |= {"checkpoints": "true"} if topology.checkpoints else {}
         options |= {"more-calls": "true"} if topology.more_calls else {}
         options |= {"in-steps": "true"} if topology.in_steps else {}
+        options |= {"arrays": "true"} if topology.arrays else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def is_frozen(self):

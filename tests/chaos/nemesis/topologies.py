@@ -23,6 +23,7 @@ class Topology:
     more_calls: bool = False  # halos, shared nodes, allreduce and accumulations
     in_steps: bool = False  # such calls within `World::step`
     links: str = None  # "slow" or "fast", in place of the library's probe
+    arrays: bool = False  # in most steps no rank makes its writes on demand
     absorb: bool = False  # the hosts' launchers stand in for spares
     forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
@@ -292,6 +293,17 @@ STEPS = [
     Topology("10x2-steps", (2,) * 10, 40, 8000, 1000, budget="9MiB", more_calls=True, **STEPPING),
     Topology("3x4-steps-fast", (4,) * 3, 2000, 40_000, 2000, links="fast", **STEPPING),
 ]
+# On fast links with many tiles, a round is partitioned twice. Where long inputs repeat their cells, hosts hold sums.
+FIRST_ZONE_SEED = 28_000_000
+ZONED = TIGHT | {"mbit": 2000, "writes": 300_000, "budget": "15MiB", "links": "fast", "arrays": True}
+LONG = {"cells": 20_000, "writes": 1_200_000, "more_calls": True}
+ZONES = [
+    Topology("9x2-zones", (2,) * 9, cells=130_000, **ZONED, **EVEN),
+    Topology("uneven-hot-zones", (3, 1, 2) * 3, cells=130_000, **ZONED),
+    Topology("18x1-zones", (1,) * 18, cells=130_000, **ZONED, **EVEN),
+    Topology("3x2-held-slow", (2,) * 3, 300, **LONG, links="slow", **FULL),
+    Topology("4x1-hot-held-fast", (1,) * 4, 1000, **LONG, links="fast", **TIGHT),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -322,6 +334,7 @@ RANGES = {
     FIRST_ROTATION_SEED: ROTATIONS,
     FIRST_WINDOW_SEED: WINDOWS,
     FIRST_STEP_SEED: STEPS,
+    FIRST_ZONE_SEED: ZONES,
 }
 
 

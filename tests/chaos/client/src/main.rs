@@ -70,6 +70,9 @@ struct Args {
     /// Begin most steps with many such calls within one `World::step`; the same on all ranks
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     in_steps: bool,
+    /// Give arrays, and no callback, in three steps of four: one callback keeps a whole round from some of its ways
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    arrays: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,

@@ -105,7 +105,12 @@ pub fn run(client: &Client) -> Result<()> {
             continue;
         }
         if rounds.open.is_empty() && (ordered || rounds.dice.one_in(2)) {
-            let kind = if ordered || rounds.dice.one_in(2) { Kind::OnDemand } else { Kind::Scatter };
+            let may_call_back = !client.args.arrays || rounds.next_step().is_multiple_of(4);
+            let kind = if ordered || may_call_back && rounds.dice.one_in(2) {
+                Kind::OnDemand
+            } else {
+                Kind::Scatter
+            };
             rounds.call(kind)?;
             continue;
         }

@@ -70,6 +70,8 @@ pub fn usage(round: u64, stats: &Stats) -> Value {
         "sent": stats.bytes_sent,
         "shared": stats.bytes_shared,
         "links": stats.link_speed.map(|it| format!("{it:?}").to_lowercase()),
+        "sorted": stats.entries_sorted,
+        "streamed": stats.entries_streamed,
         "stalls": stats.credit_stalls,
     })
 }
