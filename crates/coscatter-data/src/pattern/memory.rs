@@ -57,7 +57,8 @@ impl PatternUse {
         };
         let values = pattern.order().map_or(0, |order| order.values() as u64);
         let block_values = layout.largest_block().saturating_mul(layout.components().into());
-        let room = values.saturating_add(block_values).saturating_mul(DICTIONARY_BYTES_A_VALUE);
+        let unit_bytes = DICTIONARY_BYTES_A_VALUE * context.unit_values as u64;
+        let room = values.saturating_add(block_values).saturating_mul(unit_bytes);
         dictionary.begin_round(room.max(LEAST_DICTIONARY_BYTES).saturating_sub(other_bytes as u64));
         let pattern_version =
             kept.as_ref().map_or(PatternVersion::Blank, |&((_, round), _)| PatternVersion::Of {
@@ -116,4 +117,18 @@ impl Pattern {
         self.remembered_bytes.store(bytes, Relaxed);
         (changed, bytes)
     }
+}
+
+#[test]
+fn the_gathers_of_wide_cells_count_what_the_scatters_remember() {
+    use coscatter_base::{Cells, Host, JobConfig, Layout};
+    let (durability, policy) = Default::default();
+    let job_config = JobConfig { size: 2, budget_bytes: 16 << 20, durability, keep: 2, policy };
+    let layout = Layout::blocks(1000, 2).with_components(3);
+    let pattern = Arc::new(Pattern::new((&job_config, Host(0)), &layout, Cells::U32(&[1, 700]), 0));
+    let (for_gathers, dictionary) = (pattern.for_gathers(), Dictionary::default());
+    let memory = Memory { generation: (EpochId(1), Round(1)), plan: Plan::default(), dictionary };
+    let (before, (_, bytes)) = (pattern.bytes(), pattern.remember(|all| all.insert((false, 6), memory)));
+    assert!(!Arc::ptr_eq(&pattern, &for_gathers) && pattern.bytes() == before + bytes);
+    assert_eq!(for_gathers.remember(|all| all.len()), (1, bytes));
 }

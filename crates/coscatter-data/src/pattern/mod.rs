@@ -26,9 +26,9 @@ pub struct Pattern {
     first_index: u64,
     /// What is wrong with the indices fails each round that uses them.
     order: Result<Arc<Order>, ExchangeError>,
-    /// Only the node locks it.
-    memories: Mutex<BTreeMap<Kind, Memory>>,
-    remembered_bytes: AtomicUsize,
+    /// Only the node locks it. Both are shared with `of_units`, so that all dictionaries keep to one room.
+    memories: Arc<Mutex<BTreeMap<Kind, Memory>>>,
+    remembered_bytes: Arc<AtomicUsize>,
     /// The same indices in a gather's units, if those have several values.
     of_units: OnceLock<Arc<Pattern>>,
 }
@@ -77,12 +77,12 @@ impl Pattern {
         if self.order.is_err() || units::values(&self.layout) == 1 {
             return self.clone();
         }
-        match self
-            .of_units
-            .get()
-            .cloned()
-            .unwrap_or_else(|| self.with_components(units::layout(&self.layout).components()).into())
-        {
+        let make = || Pattern {
+            memories: self.memories.clone(),
+            remembered_bytes: self.remembered_bytes.clone(),
+            ..self.with_components(units::layout(&self.layout).components())
+        };
+        match self.of_units.get().cloned().unwrap_or_else(|| make().into()) {
             made if made.lacks_memory() => made,
             made => self.of_units.get_or_init(|| made).clone(),
         }
@@ -111,9 +111,10 @@ impl Pattern {
 
     /// The memory that it holds, as of the last round that used it.
     pub fn bytes(&self) -> usize {
-        self.order.as_ref().map_or(0, |order| order.bytes())
+        let of_order = |it: &Pattern| it.order.as_ref().map_or(0, |order| order.bytes());
+        of_order(self)
             + self.remembered_bytes.load(Relaxed)
-            + self.of_units.get().map_or(0, |it| it.bytes())
+            + self.of_units.get().map_or(0, |it| of_order(it))
     }
 
     /// How many cells it names. None if they are bad.
