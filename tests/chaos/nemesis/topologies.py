@@ -296,13 +296,15 @@ STEPS = [
 # On fast links with many tiles, a round is partitioned twice. Where long inputs repeat their cells, hosts hold sums.
 FIRST_ZONE_SEED = 28_000_000
 ZONED = TIGHT | {"mbit": 2000, "writes": 300_000, "budget": "15MiB", "links": "fast", "arrays": True}
-LONG = {"cells": 20_000, "writes": 1_200_000, "more_calls": True}
+# Accumulations come with halos of as many shared nodes, which are outside the memory bound. So those jobs are not weighed.
+LONG = {"cells": 20_000, "writes": 1_200_000}
 ZONES = [
     Topology("9x2-zones", (2,) * 9, cells=130_000, **ZONED, **EVEN),
     Topology("uneven-hot-zones", (3, 1, 2) * 3, cells=130_000, **ZONED),
     Topology("18x1-zones", (1,) * 18, cells=130_000, **ZONED, **EVEN),
     Topology("3x2-held-slow", (2,) * 3, 300, **LONG, links="slow", **FULL),
-    Topology("4x1-hot-held-fast", (1,) * 4, 1000, **LONG, links="fast", **TIGHT),
+    Topology("4x1-hot-held-fast", (1,) * 4, 1000, **LONG, links="fast", more_calls=True, **TIGHT),
+    Topology("4x2-hot-held-slow", (2,) * 4, 300, **LONG, links="slow", more_calls=True, **TIGHT),
 ]
 RANGES = {
     0: TOPOLOGIES,
