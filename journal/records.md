@@ -33,6 +33,9 @@ Microseconds inside a step, bare, on a quiet machine of 32 AMD cores, with each 
 
 MPI's broadcast between hosts is Open MPI's default, which is plainly a poor choice here.
 
+These are single runs on a busy machine. On 1x4, an exchange of 200 mixed records took 16 µs from C, 27 from Fortran and 34 from Python. One of 1e6 took 70, 173 and 110 ms. Fortran's includes the copy of `coscatter_take`.
+On 3x2 at 1,000 Mbit/s, with 1e5 records and a commit, an exchange took 0.87 times MPI's time, a broadcast 0.54 and an allgather 1.26.
+
 **The limit within a host is copying.** A byte goes into a message, into the ring, into the receiver's message and into the result. MPI copies it once, by `process_vm_readv`.
 In a profile of mixed records on a busy machine, `memmove` had 18% of all samples, the kernel's zeroing of the result 17% and the checksums 1%. MPI pays for that zeroing too.
 Parts of 96 and 48 KiB, in place of 256, did not lessen the time in `memmove`.
