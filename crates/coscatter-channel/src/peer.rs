@@ -158,6 +158,11 @@ impl Peer {
         self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
     }
 
+    /// Whether the passing of time alone can make anything due. Among many hosts, few peers have any.
+    pub fn has_timers(&self) -> bool {
+        self.is_waiting() || self.ack_at.or(self.quiet_since).or(self.refused_since).is_some()
+    }
+
     fn expect_answer(&mut self, from: Time) {
         self.quiet_since = Some(self.quiet_since.map_or(from, |since| since.min(from)));
     }

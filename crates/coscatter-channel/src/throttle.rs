@@ -290,6 +290,17 @@ impl Channels {
         !self.throttle.turns.is_empty()
     }
 
+    /// For how long this rank need not look at its links: they stay busy, news is late by little more than their queues make it,
+    /// and no more than `most_bytes` come. It is zero unless bulk waits for this host's own link.
+    pub fn slack(&self, most_bytes: usize) -> Duration {
+        if !self.is_sending() {
+            return Duration::ZERO;
+        }
+        let filling_s = most_bytes as f64 / self.throttle.inlet.bytes_per_s(self.now).max(1.0);
+        let longest = (self.timeouts.ack / 3).min(Duration::from_secs_f64(filling_s));
+        (self.throttle.outlet.round_trip() / 4).min(longest)
+    }
+
     /// Whether a message from `rank` that had begun to arrive `by` then is still arriving.
     pub fn is_still_receiving(&self, rank: Rank, by: Time) -> bool {
         self.peers

@@ -34,3 +34,21 @@ fn a_link_is_crowded_only_while_the_frames_of_all_senders_are_late() {
     assert!(!is_crowded(60_000, |_| 200), "a host with busy cores is sent fragments");
     assert!(is_crowded(60_000, |_| 300));
 }
+
+#[test]
+fn a_rank_has_slack_only_while_bulk_waits_for_its_link_and_less_if_trips_are_short_or_much_comes_in() {
+    let mut ranks = Ranks::on(&[0, 1, 2, 3, 4, 5, 6, 7]);
+    for (from, to) in (1..8).map(|to| (0, to)).chain([(1, 0)]) {
+        ranks.channels[from].send(Time::ZERO, Rank(to), Lane::Bulk, vec![0; 1 << 20].into());
+    }
+    assert_eq!(ranks.channels[0].slack(1 << 20), Duration::ZERO, "no trip has been measured");
+    let mut longest = Duration::ZERO;
+    for _ in 0..200 {
+        ranks.run(ms(5), |_, _| 1);
+        let (channels, slack) = (&ranks.channels[0], ranks.channels[0].slack(1 << 20));
+        assert!(slack.is_zero() || (channels.is_sending() && channels.slack(1) < slack));
+        longest = longest.max(slack);
+    }
+    assert!(Duration::ZERO < longest && longest < ms(17), "{longest:?}");
+    assert_eq!((ranks.got[1].len(), ranks.channels[0].slack(1 << 20)), (1, Duration::ZERO));
+}

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 const BETWEEN_READINGS: Duration = Duration::from_millis(16);
 /// The first pass over a large input takes a few times as long, so its report knows what share of a core it had.
 const BETWEEN_SHARES: Duration = Duration::from_millis(2);
+/// For either, in the middle of a long round.
+const BETWEEN_SPARING_READINGS: Duration = Duration::from_millis(128);
 
 /// Cuts the engine's time into turns, each from the end of the last or of a sleep.
 #[derive(Default)]
@@ -44,20 +46,28 @@ pub(super) struct RunQueue {
     slept: Duration,
     /// The reading from which the next share counts, and when it was taken.
     shared: (Option<[Duration; 2]>, Instant),
+    /// Whether nobody needs a reading soon. The account is a running total, so none of it is missed.
+    pub is_sparing: bool,
 }
 
 impl RunQueue {
     pub fn of_this_thread() -> RunQueue {
         let file = CloseOnFork::open(|| File::open("/proc/thread-self/schedstat")).ok();
         let now = Instant::now();
-        let queue =
-            RunQueue { file, runnable: None, read_at: now, slept: Duration::ZERO, shared: (None, now) };
+        let queue = RunQueue {
+            file,
+            runnable: None,
+            read_at: now,
+            slept: Duration::ZERO,
+            shared: (None, now),
+            is_sparing: false,
+        };
         RunQueue { runnable: queue.runnable(), shared: (queue.read(), now), ..queue }
     }
 
     /// How long the thread has run, and has waited to, since this last said so. For now nothing, if that was only just.
     pub fn share(&mut self) -> Option<[Duration; 2]> {
-        let now = Some(Instant::now()).filter(|&now| now >= self.shared.1 + BETWEEN_SHARES)?;
+        let now = Some(Instant::now()).filter(|&now| now >= self.shared.1 + self.gap(BETWEEN_SHARES))?;
         let (before, after) = (self.shared.0, self.read());
         self.shared = (after, now);
         after.zip(before).map(|(after, before)| [0, 1].map(|at| after[at].saturating_sub(before[at])))
@@ -69,7 +79,7 @@ impl RunQueue {
         sleep();
         let now = Instant::now();
         self.slept += now - began;
-        if now < self.read_at + BETWEEN_READINGS {
+        if now < self.read_at + self.gap(BETWEEN_READINGS) {
             return Duration::ZERO;
         }
         let (slept, before) = (std::mem::take(&mut self.slept), self.runnable);
@@ -77,6 +87,10 @@ impl RunQueue {
         (self.runnable, self.read_at) = (self.runnable(), now);
         let waited = |(after, before): (Duration, Duration)| after.saturating_sub(before + awake).min(slept);
         self.runnable.zip(before).map_or(Duration::ZERO, waited)
+    }
+
+    fn gap(&self, usual: Duration) -> Duration {
+        if self.is_sparing { BETWEEN_SPARING_READINGS } else { usual }
     }
 
     fn runnable(&self) -> Option<Duration> {
