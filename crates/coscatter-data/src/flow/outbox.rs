@@ -69,12 +69,15 @@ impl Kind {
     }
 }
 
-/// The queues, in the order in which they are served.
+/// The queues.
 const NEAR: usize = 0;
 const RESULTS: usize = 1;
 const FORWARDED: usize = 2;
 const ENTRIES: usize = 3;
 const ANSWERS: usize = 4;
+/// The order in which they are served: as a rule, and by a rank that [is behind](Outbox::note_finished).
+const ORDERS: [[usize; 5]; 2] =
+    [[NEAR, RESULTS, FORWARDED, ENTRIES, ANSWERS], [NEAR, FORWARDED, ENTRIES, RESULTS, ANSWERS]];
 
 /// Streams by the outbox's clock.
 type Queue = BinaryHeap<Reverse<(u64, Rank, Kind)>>;
@@ -110,6 +113,7 @@ pub(crate) struct Outbox {
     turn_bytes: usize,
     /// The end of the lap whose entries the aggregator is making.
     pub lap_end: u32,
+    is_behind: bool,
     /// The cost of forwarded records that have been merged, with the ranks of this host that they came from.
     pub merged_for_neighbours: Vec<(Rank, usize)>,
     is_gather: bool,
@@ -147,6 +151,7 @@ impl Outbox {
             admission: Admission::default(),
             turn_bytes: 0,
             lap_end: 0,
+            is_behind: false,
             merged_for_neighbours: Vec::new(),
             is_gather: context.is_gather,
             record_cost: match context.topology().ranks_a_connection() {
@@ -166,6 +171,12 @@ impl Outbox {
     pub fn fit(&mut self, context: &Context) {
         self.credit.fit(context);
         self.turn_bytes = if context.has_long_turns() { context.settings.job_config.ask_bytes() } else { 0 };
+    }
+
+    /// This rank's merger has finished the sweeps before `oldest`. If that is into the lap that is still being sent, all other
+    /// hosts have been quicker. Their results then wait for our entries, and would be late by all that our own results take.
+    pub fn note_finished(&mut self, context: &Context, oldest: u32) {
+        self.is_behind = self.turn_bytes > 0 && oldest > context.lap(self.lap_end.saturating_sub(1)).start;
     }
 
     /// The start of a message.
@@ -418,17 +429,17 @@ impl Outbox {
     /// The next message. Records for other hosts come only if the links have room.
     pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
         self.link.is_full = room_bytes == 0;
-        let open_queues = if self.link.is_full { 1 } else { self.ready.len() };
+        let open_queues = if self.link.is_full { &[NEAR][..] } else { &ORDERS[usize::from(self.is_behind)] };
         loop {
             if let Some(next) = self.prompt.pop_front() {
                 return Some(next);
             }
             // On a slow link a message may wait for long, and credit that waited with it would stop the other rank's link too.
-            let can_ride = self.link.is_fast && self.ready[..open_queues].iter().any(|it| !it.is_empty());
+            let can_ride = self.link.is_fast && open_queues.iter().any(|&it| !self.ready[it].is_empty());
             if !can_ride && let Some((to, grant)) = self.credit.answer() {
                 return Some((to, Lane::Control, self.begin(&Message::Credit(grant)).into()));
             }
-            let Reverse((_, to, kind)) = self.ready[..open_queues].iter_mut().find_map(Queue::pop)?;
+            let Reverse((_, to, kind)) = open_queues.iter().find_map(|&it| self.ready[it].pop())?;
             if let Some(message) = self.take_first((to, kind)) {
                 return Some((to, Lane::Bulk, message));
             }

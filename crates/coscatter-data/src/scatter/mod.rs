@@ -329,6 +329,7 @@ impl Exchange {
                 &mut Tools { outbox, accumulators, owner: &mut self.owner, spill: &mut workspace.spill };
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
+        outbox.note_finished(context, merger.oldest());
         forwarder.answer(context, outbox, merger.oldest());
         forwarder.admit(context, outbox, merger.oldest());
         worked |= self.owner.settle(context, tally)?;

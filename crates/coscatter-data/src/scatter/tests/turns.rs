@@ -279,3 +279,23 @@ fn no_job_jams_whose_passes_take_hosts_in_turn() {
         .finish();
     }
 }
+
+#[test]
+fn a_host_that_has_merged_all_before_it_could_send_lets_its_entries_go_before_its_results() {
+    let durability = coscatter_base::Durability::Stored;
+    let mut running = start(Job { writes: |_| 20_000, durability, ..LONG });
+    running.stalled = Some(Rank(7));
+    running.settle(&mut |_, _| {}).unwrap();
+    running.stalled = None;
+    running.members[7].is_idle = false;
+    let mut are_results = Vec::new();
+    let mut look = |running: &mut Running, message: &mut Bytes| match Message::read(message).unwrap().0 {
+        Message::Data(_) if running.turn == Rank(7) => are_results.push(false),
+        Message::Results if running.turn == Rank(7) => are_results.push(true),
+        _ => {}
+    };
+    running.settle(&mut look).unwrap();
+    assert_eq!(are_results.iter().position(|&it| it), Some(19), "{are_results:?}");
+    assert!(are_results.is_sorted());
+    running.finish();
+}
