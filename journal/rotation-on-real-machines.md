@@ -57,3 +57,9 @@ A profile of A's second step, with 17 s in user code and 5.6 in the kernel:
 1. **Halve the processor time.** Nothing else shortens the step on such machines. The mirror leaves out the runtime, and so a quarter of the time.
 2. **Move a starved host's ranks to a spare.** With its own input to read, a lower weight can't save it.
 3. The median host's last entries wait for starved receivers, which is why half still count as waiting.
+
+## Second question: do fewer wakings reach the step, and what do 500 and 1,000 hosts show?
+
+A rank now [takes its events in batches](fewer-wakings.md), which one machine can only model with hosts that share their cores with others. Real hosts must say how much of the runtime's 4.5 core-seconds
+and the kernel's 5.6 that removes, and whether links stay full. The rotation has also never run on 500 hosts, where we sent 103 packets a MB, and nothing has run on 1,000.
+We ask once for 1,000 machines. We run the library, the trial and 05218b91 in turn on 256, with one job of calm, and then on 500. There the trial's plain TCP also says whether long messages gain anything.
