@@ -93,6 +93,11 @@ impl Buffers {
         });
     }
 
+    /// What its slabs take.
+    pub fn bytes(&self) -> usize {
+        self.arena().bytes
+    }
+
     fn arena(&self) -> MutexGuard<'_, Arena> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -97,8 +97,9 @@ pub(crate) struct Outbox {
     waiting_for_more: Vec<(Rank, Kind)>,
     /// The connection whose turn it is at the aggregator.
     filling: Option<Rank>,
-    /// What that turn has had so far.
+    /// What that turn has had so far, and what the one before it had.
     filled_bytes: usize,
+    last_filled_bytes: usize,
     near: Vec<Rank>,
     /// By the queue of their kind.
     held_bytes: [usize; 5],
@@ -141,6 +142,7 @@ impl Outbox {
             waiting_for_more: Vec::new(),
             filling: None,
             filled_bytes: 0,
+            last_filled_bytes: 0,
             near: context.neighbours().to_vec(),
             held_bytes: [0; _],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.job_config.outbox_bytes() },
@@ -237,7 +239,7 @@ impl Outbox {
         if key.1 == Kind::Data && self.filling != Some(key.0) {
             let last = self.filling.replace(key.0).and_then(|last| self.streams.get_mut(&(last, Kind::Data)));
             last.and_then(Stream::open).into_iter().for_each(|open| open.message.shrink_to_fit());
-            self.filled_bytes = 0;
+            self.last_filled_bytes = std::mem::take(&mut self.filled_bytes);
         }
         let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
         let Waiting { message, cost, .. } = self.message_for(key, most_bytes, surcharge);
@@ -295,12 +297,12 @@ impl Outbox {
         open.lap_end = open.lap_end.filter(|_| open.lap_end == lap_end);
         let length = open.message.len();
         if length + bytes > open.message.capacity() {
-            // Only the stream that is being filled has room for a long message, so that none is copied as it grows.
-            let wanted = if lap_end.is_some() && length + bytes > LEAST_MESSAGE_BYTES {
-                usize::MAX
-            } else {
-                2 * length
-            };
+            // A turn gets room for a little more than the last had, so that few are copied as they grow. Room for the longest
+            // would take a whole slab for each short turn that waits.
+            let rest =
+                (self.last_filled_bytes + self.last_filled_bytes / 4).saturating_sub(self.filled_bytes);
+            let is_long = lap_end.is_some() && length + bytes > LEAST_MESSAGE_BYTES;
+            let wanted = length + length.max(if is_long { rest } else { 0 });
             let mut larger = self.buffers.take((length + bytes).max(wanted.min(start + limit)));
             larger.extend_from_slice(&open.message);
             open.message = larger;

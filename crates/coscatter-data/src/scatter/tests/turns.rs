@@ -299,3 +299,13 @@ fn a_host_that_has_merged_all_before_it_could_send_lets_its_entries_go_before_it
     assert!(are_results.is_sorted());
     running.finish();
 }
+
+#[test]
+fn short_turns_that_wait_take_no_slab_each() {
+    let mut running = start(Job { budget_bytes: 256 << 20, ..LONG });
+    running.stalled = Some(Rank(7));
+    running.settle(&mut |_, _| {}).unwrap();
+    let member = &running.members[7];
+    let (waiting, slabs) = (member.exchange.routed.outbox.bytes(), member.workspace.messages.bytes());
+    assert!(waiting > 19 * 32_000 && slabs < 4 * waiting, "{slabs} bytes of slabs for {waiting}");
+}
