@@ -62,9 +62,10 @@ pub(super) fn claim(context: &Context, (values, supply): (usize, Supply), past: 
 
 /// The part of a source that knows the plan and its input's size. It leaves the back if it will stream, and there is a use for that.
 pub(super) fn planned(context: &Context, passes: &Passes) -> Part {
-    let is_open = context.budget.band == context.sweeps() && context.link == Some(LinkSpeed::Fast);
-    let streams =
-        passes.written > Passes::most_passes(entries(context)) || (is_open && passes.exceeds_pool());
+    let (all, bands) = (entries(context), context.sweeps().div_ceil(context.budget.band) as usize);
+    let saves_passes =
+        context.link == Some(LinkSpeed::Fast) && passes.written > bands * Passes::one_pass(all);
+    let streams = saves_passes || passes.written > Passes::most_passes(all);
     let holds_sums = streams && !passes.is_coarse() && context.may_hold_sums();
     if context.zones.is_some() || holds_sums { Part::Front } else { Part::Whole }
 }

@@ -21,6 +21,8 @@ type Unsent = (VecDeque<Span>, u32, Served);
 struct Queue {
     unsent: VecDeque<Unsent>,
     sent: VecDeque<Extent>,
+    /// How far the source had come with its last lot, if the reader may be letting that wait for those of others.
+    streamed: Option<(u32, Served)>,
 }
 
 /// By local rank and stage.
@@ -51,6 +53,19 @@ impl Lender {
     ) {
         let mut lot = Some((spans.into(), until, Served::default()));
         self.send(context, outbox, local_rank, Stage::ALL.map(|it| lot.take_if(|_| it == stage)));
+    }
+
+    /// The source lacks pages. An empty list behind a streamed lot tells its reader not to wait for those of others.
+    pub fn press(&mut self, context: &Context, outbox: &mut Outbox) {
+        for local_rank in 0..self.0.len() {
+            let lots = self.0[local_rank].each_mut().map(|queue| {
+                let streamed = queue.streamed.take().filter(|_| !queue.sent.is_empty());
+                streamed.map(|(until, served)| (VecDeque::new(), until, served))
+            });
+            if lots.iter().any(Option::is_some) {
+                self.send(context, outbox, local_rank, lots);
+            }
+        }
     }
 
     /// The reader in `local_rank` has read so many more spans for each stage. The `pool` gets their entries back, if it wants them.
@@ -87,6 +102,14 @@ impl Lender {
         let bytes = context.settings.job_config.handoff_bytes() / (stages * self.0.len());
         let window =
             if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
+        for (queue, lot) in self.0[local_rank].iter_mut().zip(&new) {
+            if let Some((spans, until, served)) = lot {
+                let is_open =
+                    |span: &Span| context.routes.tiling.sweep(span.position) >= served.until.max(*until);
+                queue.streamed =
+                    (*until < context.sweeps() && spans.iter().any(is_open)).then_some((*until, *served));
+            }
+        }
         loop {
             let mut message = None;
             for ((queue, new), stage) in self.0[local_rank].iter_mut().zip(&mut new).zip(Stage::ALL) {

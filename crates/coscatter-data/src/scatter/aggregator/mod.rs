@@ -129,7 +129,7 @@ impl Aggregator {
                 Some(&inboxes[Stage::Gateway]).filter(|it| !it.is_empty() || self.held.bytes() > 0)?;
             let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
             let held = self.held.first(inbox.until()).map(|turn| (turn, false));
-            Some((inbox.first_whole(band_end).into_iter().chain(held).min()?, Stage::Gateway))
+            Some((inbox.first_whole(context, band_end).into_iter().chain(held).min()?, Stage::Gateway))
         };
         let bundles = || inboxes[Stage::Bundles].first(u32::MAX).map(|turn| ((turn, true), Stage::Bundles));
         relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(tiles).or_else(bundles)
