@@ -157,6 +157,7 @@ impl Aggregator {
             job = new_job(context, outbox, inboxes, ((rival, true), stage))?;
         }
         if let Some(Sums { table, added }) = self.held.take(job.from.1, accumulators) {
+            table.warm_up(|most| inboxes[stage].count(job.from.1, most));
             (job.table, job.added) = (Some(table), added);
         }
         if job.is_held || job.table.is_some() {
