@@ -20,14 +20,14 @@ another's sweep. With 48 peers or more, a pass over the input serves the next fe
 Both ways share their two ends. A source partitions by the merger's host. A receiver admits into one room, gathers a batch, and adds that tile by tile into tables that stay open.
 The plan judges the links once, for all ranks, and that chooses only the middle:
 
-| | slow links: built | fast links: not built |
+| | slow links | fast links, with many tiles |
 |---|---|---|
 | what is scarce | bytes and packets | cores and memory bandwidth |
-| between the ends | the host sorts and combines its ranks' pages, and encodes them | pages are sent from where they lie, and only hot tiles are combined |
-| who partitions by tile | the sender | the receiver, as it fills its batch |
+| between the ends | the host sorts and combines its ranks' pages, and encodes them | pages are sent as they are, and only hot tiles are combined |
+| who partitions by tile | the sender | the far end, as it fills its lot |
 | passes | one for each window of hosts | one, streamed |
 
-Fast links still take the older way, with credit and sweeps. The second column needs a record that is not sorted, and a batch that partitions it. The batch's tiles are also the jobs that threads would take.
+[two-partitions](two-partitions.md) has the second column. It kept credit, since its far end takes each message at once.
 
 ## Figures
 

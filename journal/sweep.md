@@ -16,7 +16,7 @@ They are of e2a3b981 and the commits next to it, and later work may have removed
 
 | axis | call | jump | cause | state |
 |---|---|---|---|---|
-| writes, at 1,000 Mbit/s | scatter | 3.4e7 to 6.7e7: 0.77 to 2.9 bytes and 34 to 75 ns, while the floor halves | a long input streams | open |
+| writes, at 1,000 Mbit/s | scatter | 3.4e7 to 6.7e7: 0.77 to 2.9 bytes and 34 to 75 ns, while the floor halves | a long input streams | [held sums](long-inputs.md) |
 | writes, at 1,000 Mbit/s | gather | the same points: 0.17 to 1.2 bytes | the same | open |
 | cells, share | read | from 12% written to 6%: 340 to 1,100 ns | a search of a thin span's list for each value | [mended](packed-blocks.md#what-it-costs) |
 | cells | scatter | 3e9 to 6e9: 425 to 880 ns, and back to 300 at 2.6e10 | tiles with a few writes each | open |
