@@ -25,6 +25,15 @@ struct Queue {
     streamed: Option<(u32, Served)>,
 }
 
+impl Queue {
+    /// Puts an empty list behind a streamed lot, which tells its reader not to wait. Unlike the next lot, that needs no room in the window.
+    fn press(&mut self) -> bool {
+        let streamed = self.streamed.take().filter(|_| !self.sent.is_empty());
+        self.unsent.extend(streamed.map(|(until, served)| (VecDeque::new(), until, served)));
+        streamed.is_some()
+    }
+}
+
 /// By local rank and stage.
 pub(super) struct Lender(Vec<[Queue; Stage::ALL.len()]>);
 
@@ -55,15 +64,11 @@ impl Lender {
         self.send(context, outbox, local_rank, Stage::ALL.map(|it| lot.take_if(|_| it == stage)));
     }
 
-    /// The source lacks pages. An empty list behind a streamed lot tells its reader not to wait for those of others.
+    /// The source lacks pages, so no lot may wait for those of others.
     pub fn press(&mut self, context: &Context, outbox: &mut Outbox) {
         for local_rank in 0..self.0.len() {
-            let lots = self.0[local_rank].each_mut().map(|queue| {
-                let streamed = queue.streamed.take().filter(|_| !queue.sent.is_empty());
-                streamed.map(|(until, served)| (VecDeque::new(), until, served))
-            });
-            if lots.iter().any(Option::is_some) {
-                self.send(context, outbox, local_rank, lots);
+            if self.0[local_rank].each_mut().map(Queue::press).contains(&true) {
+                self.send(context, outbox, local_rank, Default::default());
             }
         }
     }
@@ -104,6 +109,7 @@ impl Lender {
             if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
         for (queue, lot) in self.0[local_rank].iter_mut().zip(&new) {
             if let Some((spans, until, served)) = lot {
+                queue.press();
                 let is_open =
                     |span: &Span| context.routes.tiling.sweep(span.position) >= served.until.max(*until);
                 queue.streamed =

@@ -143,8 +143,8 @@ fn pairs_stay_whole_when_hot_cells_overflow_the_pool_and_stream() {
 
 #[test]
 fn pairs_stay_whole_when_they_are_partitioned_twice() {
-    let cells = (0..100_001).map(|at| noise(at) % 300_001).collect();
-    let case = Case::<f64>::new(MinLoc, Layout::blocks(300_001, 6).with_components(2), cells);
+    let cells = (0..100_001).map(|at| noise(at) % 120_001).collect();
+    let case = Case::<f64>::new(MinLoc, Layout::blocks(120_001, 6).with_components(2), cells);
     let adjust = |it: &mut Config| (it.links, it.budget_bytes) = (Some(coscatter::LinkSpeed::Fast), 9 << 20);
     let stats = job_with(&[2, 1, 3], adjust, |world| case.scatter(world));
     assert_eq!(stats.iter().map(|it| it.entries_sorted).sum::<u64>(), 2 * 100_001, "{stats:?}");
