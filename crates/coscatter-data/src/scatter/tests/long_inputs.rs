@@ -75,8 +75,7 @@ fn any_long_input_ends_with_the_right_answer_whatever_part_of_its_sums_fits() {
             aim: aims[pick(0, 4)],
             cells: [5000, 40_000, 200_000][pick(1, 3)],
             has_pairs: pick(2, 4) == 0,
-            // An accumulation of very wide sums needs a disk.
-            binades: if pick(2, 4) == 1 { [40, 200][pick(6, 2)] } else { 0 },
+            binades: if pick(2, 4) == 1 { [40, 200][pick(3, 2)] } else { 0 },
             moves: pick(4, 2) == 0,
             link: [Link::Slow, Link::Fast, Link::Changing][pick(5, 3)],
             durability: [Durability::Bare, Durability::Stored][pick(6, 2)],
@@ -84,10 +83,12 @@ fn any_long_input_ends_with_the_right_answer_whatever_part_of_its_sums_fits() {
             seed,
             ..LONG
         };
-        match pick(7, 3) {
-            0 => start_once(job, |_| {}).finish(),
-            1 => start(job, |count| count, |_| {}).finish(),
-            _ => job.start().finish(),
+        let mut running = match pick(7, 3) {
+            0 => start_once(job, |_| {}),
+            1 => start(job, |count| count, |_| {}),
+            _ => job.start(),
         };
+        running.members.iter_mut().for_each(|member| member.workspace.spill.has_disk = true);
+        running.finish();
     }
 }
