@@ -23,13 +23,20 @@ An input of over six pools streams, and so does an accumulation of over one. Eac
 
 ## Figures
 
-FIGURES
+`bench/throttled 3x2 200 calm --cells 3e6`, on a quiet machine, one job each:
+
+| writes a rank | before: seconds; MB on a link | now |
+|---|--:|--:|
+| 4e7, in passes | 1.22; 24 | 1.21; 24 |
+| 2e8, streamed | 23.9; 583 | **2.7; 25** |
 
 ## What failed
 
 - **Taking the front by a callback's guess.** A guess that was far too high then had an input read twice that fitted the pool.
 - **The guess that fewer bytes would make fast links faster by themselves.** On `2x4 0 calm --writes 4e7 --cells 1.2e7`, a link's bytes fell from 774 MB to 89, and the step stayed at 0.9 to 1.0 s on a busy machine.
   Additions took 7.5 ns, against 3 in a table that stays in the cache. [Reading each table in order first](two-partitions.md#each-change) then took the step from 0.81 s to 0.69.
+- **Holding sums in place of passes on fast links.** On a quiet machine, `4x8 0 W --writes 4e7 --cells 3.125e7` then took 1.6 to 1.7 s for calm, and 1.6 to 1.8 for storm. Streaming without it took 1.8 to 1.9 and 1.6 to 1.7, and the slow way's passes 1.2 to 1.6.
+  A lot has 19,000 entries for a table of 8,192 lines, so each write moves 55 bytes of table, where four more readings move 48 in order. Up to six pools of writes that repeat all over now take passes on any link.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Two partitions on fast links
 
-**Decision.** On fast links, a round with over 1,024 tiles and open tables is partitioned twice. A source reads its input once, into one partition for each *zone*: up to 256 tiles behind one connection.
+**Decision.** On fast links, a round with open tables is partitioned twice if it has over 1,024 tiles, or over 3,072 if its inputs fit the pool. A source reads its input once, into one partition for each *zone*: up to 256 tiles behind one connection.
 The far end partitions each message by tile while it is in the cache, and lends those pages to the mergers of its host.
 
 Tidewater has 30,720 tiles. One partition into so many left the cache, took two to four readings, and sent most writes through a forwarder's rings.
@@ -18,7 +18,48 @@ Little could be deleted. Rounds with few tiles are best partitioned once, and pa
 
 ## Figures
 
-FIGURES
+On a quiet AMD machine with AVX2, three runs of each build in turn. **The mirror's calm nearly meets its bar, and nothing else does.** Before is 3b2e110e, whose fast way was that of 05218b91.
+
+| | before | now | bar |
+|---|---|---|--:|
+| the mirror, calm: ns a write | 30, 35, 43 | 18, 19, 21 | half; it is 0.55 |
+| storm | 37, 37, 39 | 29, 29, 32 | half; it is 0.78 |
+| calm and storm over the roofline of 4.8 ns | 7.3; 7.7 | 4.0; 6.0 | 3 |
+| the mirror with `LINK=slow` | 33, 40, 38 | 35, 39, 41 | |
+| `4x8 0 calm --writes 4e7 --cells 3.125e7`, later steps, s | 1.46, 1.89, 1.83 | 1.42, 1.54, 1.21 | 0.6 times; it is 0.78 |
+| storm | 1.67, 1.68, 1.59 | 1.49, 1.59, 1.39 | 0.6 times; it is 0.89 |
+| `bench/run 8x4 0 calm 5e6 3.2e7`, bare, times as fast as the best MPI | 1.43, 1.61, 1.63 | 1.55, 1.76, 1.50 | 2.2 |
+| stored | 1.11, 1.27, 1.34 | 1.22, 1.29, 1.17 | 1.7 |
+| storm, bare | 1.95, 2.74, 2.38 | 1.90, 2.33, 2.05 | 3 |
+| stored | 1.68, 1.85, 1.81 | 1.51, 1.95, 1.70 | 2.5 |
+
+4x8 and 8x4 have under 1,024 tiles, and so no zones. The figures for 4x8 are those of the slow way, forced. Such rounds now [take its passes and combine](long-inputs.md#what-failed) on fast links too, which was not timed again there.
+The first of those calm jobs before took the slow way by its own verdict. **The bare storm on 8x4 was 3 to 18% slower in all three runs**, which is within the runs' range, and not traced. The second run waited 16 core-seconds for the machine's host.
+The roofline reads 12 bytes, writes 10, sends 10 over loopback and adds once, with eight cores busy.
+
+An earlier build, without the last two changes below, ran in another state of that machine: the mirror's calm took 29, 28 and 25 ns for 60, 39 and 37, and its storm 41, 32 and 33 for 53, 43 and 47. The trial in C took 18, 14 and 14.
+Whole jobs of `16x2 0 W --writes 2e7 --cells 2e8`, with 3,072 tiles, took 0.86 to 0.96 times as long.
+
+```sh
+WORKLOAD=calm cargo test --release -p coscatter-data --lib report_mirrored_host -- --ignored --nocapture
+```
+
+### What stands in the way
+
+| the mirror's calm, on a busy machine | ns a write | |
+|---|--:|---|
+| scan, read and widen | 2.4 | The trial has no plan, and reads within its partition's loop. |
+| first partition | 3.9 | 0.6 of it finds the zone. |
+| second partition | 2.9 | As in the trial. The two alone are more than the roofline. |
+| copy and checksums | 1.9 | |
+| TCP | 3.3 | |
+| reading tables, and adding | 3.5 | |
+| pages, lists and the rest | 3.3 | |
+
+A storm's hot writes are partitioned twice, cut by the plan, combined once for each lot and encoded, which makes them twice as dear as cold ones. A host also sends about four times the hot entries that the plan expects; before it was eight.
+Combining whole tiles within the host, and holding their sums, would mend both, but zones leave no half of the pool for that.
+
+With all 32 cores busy, memory gives 0.29 ns a byte and the roofline is 11.6 ns. 8x4 takes about 44, of which loopback TCP between cores is about 12, and waiting 6.
 
 ## Each change
 
@@ -36,6 +77,7 @@ The last is against the trial's finding on a Xeon. A slot is fetched 48 entries 
 
 ## What failed
 
+- **Zones from 1,024 tiles on, for any input.** With 1,240 tiles and inputs that fit the pool, `10x2 0 calm --writes 8e6 --cells 4e7` took 0.51 to 0.60 s for 0.39 to 0.45, on a busy machine. With long inputs the mirror gains from 1,920 tiles on, the fewest tried.
 - **Sending without a copy**, in a loop of 112 kB messages over loopback between cores. Processor time in ns a byte, for both ends:
 
   | | `write` | `vmsplice` | `sendfile` from the pool |

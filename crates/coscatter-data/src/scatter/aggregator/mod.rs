@@ -181,7 +181,7 @@ fn new_job(
         too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
     };
     let is_raw = stage == Stage::Bundles
-        || (outbox.pace() == Pace::Raw && is_light())
+        || (outbox.pace() == Pace::Raw && !context.repeats_all_over() && is_light())
         || bucket.is_thin()
         || inboxes[stage].count(turn, fewest) < fewest;
     let header =
