@@ -56,7 +56,7 @@ WORKLOAD=calm cargo test --release -p coscatter-data --lib report_mirrored_host 
 | reading tables, and adding | 3.5 | |
 | pages, lists and the rest | 3.3 | |
 
-A storm's hot writes are partitioned twice, cut by the plan, combined once for each lot and encoded, which makes them twice as dear as cold ones. A host also sends about four times the hot entries that the plan expects; before it was eight.
+A storm's hot writes are partitioned twice, cut by the plan, combined once for each lot and encoded, which makes them twice as dear as cold ones. By the mirror's bytes, a host also sends about four times the hot entries that the plan expects, where it was eight.
 Combining whole tiles within the host, and holding their sums, would mend both, but zones leave no half of the pool for that.
 
 With all 32 cores busy, memory gives 0.29 ns a byte and the roofline is 11.6 ns. 8x4 takes about 44, of which loopback TCP between cores is about 12, and waiting 6.
