@@ -1,6 +1,6 @@
 # Open: no spare takes over if rank 0's host dies while a drained rank has two processes
 
-**Found by** the simulator, in one of 2,250 seeds: `cargo xtask sim --replay 7000119 --fault-mix moves` at 3b2e110e.
+**Found by** the simulator, in one of 2,400 seeds: `cargo xtask sim --replay 7000119 --fault-mix moves` at 3b2e110e.
 
 **How it shows.** Seven hosts of three ranks, and one is drained. Its first rank's successor has started, and the old process has not stopped yet, when rank 0's host is killed.
 The drain's lease lapses. Four of five voters run and spares wait, but neither host is taken over. Nothing is lost.

@@ -8,7 +8,7 @@ A model that wrote none of that code extended [the chaos test](../tests/chaos/RE
 | A step's commit was in doubt and then went through. The wait for a begun call still gave the doubt, so its field never got its values (promise 33). | the first four jobs with steps, in two of them | mended |
 | A new job on an empty folder resumed stores of 0.1.0 on the other machines, if those had been restored. A restore renews the state by which their age was told. | by hand, on the fixtures | mended: their blocks tell too |
 | A pattern of wide cells had one room for its scatters' dictionaries and another for its gathers', and outgrew its stated size (24). | seed 28000110 of five topologies | mended: one room |
-| [No spare takes over if rank 0's host dies during a drain.](bug-jammed-voters-grant-no-lease.md) | the simulator, once in 2,250 seeds | open, and without a test |
+| [No spare takes over if rank 0's host dies during a drain.](bug-jammed-voters-grant-no-lease.md) | the simulator, once in 2,400 seeds | open, and without a test |
 | A job of two ranks stops as *stores missing* while a replaced process of the other rank has just woken. No store is changed. | `--replay 9000045 --steps --gathers`, at 3b2e110e too | not traced; it looks like a leftover process |
 | The simulator's judge sees no cause for a *mismatch* if two ranks blunder in one round, one of them inside a step. | `--replay 8000287 --steps --gathers` at 3b2e110e | a false alarm; the judge now tells the two apart |
 
@@ -33,6 +33,11 @@ All ran on a machine of 32 cores at a load of 60 to 350, so the stalls that exte
 | 26000000: windows among 48 and 50 hosts | 2 of 40 s | all passed |
 | 27000000: steps | 6 of 30 s | all passed, after the first fix |
 | 28000000: two partitions, and held sums | 12 of 30 s | the pattern's size, and two jobs whose halos were weighed |
+| again at 86ce3428: 25000120, 27000120, 28000120; and 100 and 10000100 with `COSCATTER_LINKS=fast` | 33 of 20 to 25 s | all passed |
+| again at 7f5ca278: 25000129, 26000102, 28000126 | 11 of 25 s | all passed |
+
+**It missed a breach of the memory bound** that 500 real hosts showed, and that 7f5ca278 mends: each waiting turn kept a whole slab. Its jobs are far smaller.
+Records (`exchange`, `broadcast`, `allgather`) and `coscatter run --mpi` came later, and are not checked here.
 
 Three mixes are left out, because the checker would blame the library for what is not promised. It has gained no excuse for them.
 A replaced process that wakes hands its pool's descriptor to a neighbour for under 0.2 s, so weighed jobs have no such fault. Halos of 300,000 shared nodes take 20 MB outside the bound.
@@ -64,21 +69,23 @@ The aim was 10,000 new seeds of each mix, which takes 13 core-hours.
 
 | new seeds | at 3b2e110e | at a7c30e36 | failed |
 |---|--:|--:|---|
-| mild, storm, hostile, duplicate-rank, disk-failure | 1,000 each | 1,250 each | |
-| disaster | 1,000 | 1,500 | |
-| single, partition, drains | 1,500 each | 250 each | |
-| spares, crash-in-recovery | 2,000 each | 250 each | |
-| moves | 2,000 | 250 | the hang above, and two stops as *stores missing*. 05218b91 has [such stops](bug-loss-as-a-drain-joins.md) in 2 of 500. |
-| `--steps --gathers` | 1,000 | 1,500 | the two above |
-| `--many-hosts`; `--zones`; read once beyond the budget | 80; none; none | 30; 120; 30 | |
+| mild, storm, hostile, duplicate-rank, disk-failure | 1,000 each | 2,000 each | |
+| disaster | 1,000 | 2,000 | |
+| single, partition, drains | 1,500 each | 400 each | |
+| spares, crash-in-recovery | 2,000 each | 400 each | |
+| moves | 2,000 | 400 | the hang above, and two stops as *stores missing*. 05218b91 has [such stops](bug-loss-as-a-drain-joins.md) in 2 of 500. |
+| `--steps --gathers` | 1,000 | 2,000 | the stop above, and the false alarm twice |
+| `--many-hosts`; `--zones`; read once beyond the budget | 80; none; none | 40; 160; 40 | |
 
-The full model check did not finish: its first 27 cases passed at 3b2e110e.
+The full model check did not finish: its first 32 cases passed at 3b2e110e, and 42 small ones at a7c30e36.
 
 ## Stores of earlier releases
 
 The chaos client of 05218b91 was killed under load three times, with checkpoints and halos. This version resumed each job under its recorded name, and the checker passed the two records together.
 A start without that id was refused, and the error gave it. The fixtures of every earlier release open whole under a name, in `upgrades.rs` and `formats.rs`, which no change has touched.
 Stores of 0.1.0 refuse only an id of 16 hexadecimal digits, and stay unchanged.
+
+Three starts of one id at once, in three subfolders, were tried six times at 7f5ca278. One began each time, and no later start did on an emptied folder or a new one.
 
 ## Changed tests
 
