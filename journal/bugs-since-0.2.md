@@ -255,6 +255,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Reinstalled seeds still began afresh while two hosts of three were paused](bug-silent-beacons.md)
 - [Python: an accumulation wrapped a single value in silence, and copied it for every write](bug-single-value-cast.md)
 - [A gather that skips exceeded the memory bound](bug-skipping-gather-beyond-bound.md)
+- [Each turn that waited kept a whole slab](bug-slab-for-each-turn.md)
 - [Open: a takeover among 256 machines took 23 s](bug-slow-takeover-among-256.md)
 - [A job on snapshots of volumes does not fence its hung originals](bug-snapshots-beside-hung-originals.md)
 - [A spare that died in a drain left a rank with no launcher](bug-spare-dies-in-drain.md)

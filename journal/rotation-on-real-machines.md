@@ -63,3 +63,108 @@ A profile of A's second step, with 17 s in user code and 5.6 in the kernel:
 A rank now [takes its events in batches](fewer-wakings.md), which one machine can only model with hosts that share their cores with others. Real hosts must say how much of the runtime's 4.5 core-seconds
 and the kernel's 5.6 that removes, and whether links stay full. The rotation has also never run on 500 hosts, where we sent 103 packets a MB, and nothing has run on 1,000.
 We ask once for 1,000 machines. We run the library, the trial and 05218b91 in turn on 256, with one job of calm, and then on 500. There the trial's plain TCP also says whether long messages gain anything.
+
+**Later steps took 1.7 to 2.0 floors on 256 hosts and 2.4 to 3.0 on 500, so most bars are missed.** 1,000 machines were refused. The run on 500 showed two faults: ranks [passed their memory bound](bug-slab-for-each-turn.md),
+which is mended, and [passes never served windows of hosts](#windows-of-hosts-never-ran), which is not. No cell was wrong. On 256, all builds of the library gave the same digests.
+
+| | 256 hosts | bar | 500 hosts | bar |
+|---|--:|--:|--:|--:|
+| the median host's busy core-seconds, over the trial's | 1.54 | 1.2 | [not known](#500-hosts) | 1.3 |
+| packets a MB | 32 | 30 | 59 | 35 |
+| the median of later steps, over the trial's | 1.12 | 1.05 | 1.25 | 1.05 |
+| first steps, over the trial's | 1.15, 1.29 | 1.05 | 1.44 to 1.67 | 1.05 |
+| calm, in floors: first step; second | 2.09; 1.76 | as storm: met | | |
+
+### 256 hosts
+
+The job and the limit are those of the first table. The jobs ran in the order A, the trial, 05218b91, 3b2e110e, B, and calm. A and B are 3b2e110e with batches of events, and with entries before results on a host that is behind.
+
+| floors | A | the trial | 05218b91 | 3b2e110e | B |
+|---|--:|--:|--:|--:|--:|
+| first step | 2.49 | 1.94 | 2.61 | 2.34 | 2.23 |
+| later ones | 1.85, 1.71 | 1.73, 1.57 | 1.97 | 1.89 | 1.99 |
+| later ones: the median host's busy core-seconds | 41.8, 41.0 | 27.5, 26.9 | 48.2 | 43.2 | 43.0 |
+| of them in user code | 17.6, 17.7 | 8.0, 7.8 | 20.9 | 18.3 | 18.0 |
+| when the median host had sent all, s | 33, 35 | 30, 30 | 50 | 38 | 43 |
+| packets a MB | 32 | 25 | 40 | 33 | 32 |
+
+| seconds | A: first step | second | third | B: first step | second | calm: first step | second |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| **the step** | **70.3** | **52.4** | **48.5** | **62.9** | **56.1** | **80.9** | **68.2** |
+| the limit | 28.3 | 28.3 | 28.3 | 28.3 | 28.3 | 38.7 | 38.7 |
+| *when half, 90% and all of the hosts had* | | | | | | | |
+| the plan | 2.0, 2.0, 3.1 | 1.0, 1.0, 1.1 | 0.9, 0.9, 0.9 | 1.6, 1.7, 2.3 | 1.2, 1.2, 1.3 | 1.2, 1.3, 1.9 | 1.1, 1.1, 1.4 |
+| sent their first entries | 2.4, 2.6, 7.2 | 1.2, 1.4, 5.0 | 1.0, 1.2, 2.5 | 2.0, 2.3, 9.1 | 1.4, 1.5, 5.4 | 1.9, 3.2, 7.9 | 1.3, 1.4, 3.2 |
+| **sent their last** | 63, 64, 70 | 33, 35, 52 | 35, 37, 48 | 57, 59, 62 | 43, 46, 55 | 70, 75, 80 | 47, 53, 68 |
+| merged and stored all | 67, 69, 70 | 50, 52, 52 | 47, 47, 48 | 60, 62, 63 | 54, 55, 56 | 78, 80, 81 | 66, 68, 68 |
+| *up to the 90%, hosts were* | | | | | | | |
+| sending at 90% of the link or more | 22% | 31% | 34% | 25% | 28% | 27% | 32% |
+| else computing, with their cores full | 16% | 12% | 14% | 15% | 13% | 12% | 12% |
+| else on disk | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| else waiting for partners | 57% | 52% | 49% | 55% | 56% | 57% | 52% |
+| *core-seconds: the median host; the last to send* | | | | | | | |
+| our code | 18.2; 36.5 | 17.6; 37.3 | 17.7; 26.2 | 18.0; 40.7 | 18.0; 23.6 | 20.5; 45.5 | 20.6; 34.9 |
+| the kernel, for us | 10.0; 17.0 | 4.6; 10.2 | 4.2; 8.3 | 8.0; 15.8 | 4.8; 7.4 | 9.3; 18.7 | 5.9; 11.0 |
+| the tunnel and other programs | 22.0; 18.6 | 19.6; 28.3 | 19.1; 8.0 | 20.8; 42.9 | 20.2; 13.4 | 27.3; 50.0 | 26.0; 15.2 |
+| stolen | 8.7; 65.3 | 6.1; 23.8 | 6.7; 47.7 | 7.9; 24.4 | 7.9; 59.0 | 11.4; 42.8 | 10.2; 70.8 |
+| idle | 80.9; 3.2 | 55.6; 4.8 | 47.7; 6.9 | 70.9; 2.0 | 60.2; 8.6 | 92.8; 4.4 | 71.9; 4.5 |
+
+Two hosts were profiled during A's later steps, and one of the last two during B's second.
+
+**Why the last were last:** two slow machines, in nearly every job and in the trial. One lost half of its cores, and the other ran all code at under half speed. In A's third step both had the least weight, 0.05,
+and received a sixteenth of what others did. **They still took 47 s, for their own writes alone.** No weight and no schedule can shorten that.
+
+On the second of them, **one store took 30% of the user time**: that of an entry into its page, in `Radix::scatter_to_pages`. Its function has 18% on a usual host. Reading the input five times took 12% on both.
+We take the store's time for misses of the TLB and the cache among thousands of open pages. That host spent 34 s in our code to send, and 20 to 23 in the trial's to send and merge.
+So the next design to try on slow links is the trial's: few partitions at the source, and tiles only at the gateway.
+
+### 500 hosts
+
+One core, 2 ranks and 250 Mbit/s each, with 1e9 cells and a limit of 14.7 s. The jobs ran in the order of the rows. C and D are a7c30e36 with the same two changes, and E also has the fix for memory.
+
+| | floors: first step | later ones | the fullest rank, MiB; the bound is 355 to 357 |
+|---|--:|--:|--:|
+| C | 2.65 | 2.45, 2.41 | **396** |
+| the trial | 1.85 | 2.17, 1.72 | |
+| 05218b91 | 3.14 | 2.76 | 265 |
+| a7c30e36 | 2.69 | 2.60, 2.66 | **399** |
+| D | 3.09 | 2.42, 2.42 | **395** |
+| [plain TCP](#long-messages-gain), three jobs | | | |
+| E | 2.91 | 2.99 | 264 |
+| E, with windows of hosts by force | 3.12 | 3.37, 3.04 | 288 |
+
+**We lost the hosts' records of all jobs but C**: they were too large to fetch, and we gave the machines back before we had seen that. So the trial's core-seconds are not known, nor why E was slower than C and D.
+No rival ran after it. Before its second step a rank waited for its disk for 10 s. On one machine, that build is [no slower](fewer-wakings.md#batches-of-events) than the one before these changes.
+
+| C, seconds | first step | second | third |
+|---|--:|--:|--:|
+| **the step** | **39.0** | **36.0** | **35.4** |
+| half, 90% and all of the hosts had the plan | 0.7, 0.7, 0.8 | 0.5, 0.5, 0.6 | 0.7, 0.7, 0.8 |
+| had sent their first entries | 1.3, 1.6, 2.9 | 0.8, 1.1, 3.2 | 0.9, 1.3, 4.1 |
+| **had sent their last** | 35, 37, 38 | 31, 32, 36 | 32, 34, 34 |
+| had merged and stored all | 36, 38, 39 | 34, 35, 36 | 31, 32, 35 |
+| up to the 90%: sending; computing; on disk; waiting for partners | 14%; 30%; 0; 50% | 18%; 23%; 0; 55% | 19%; 23%; 0; 51% |
+| the median host's core-seconds: our code; the kernel; the tunnel | 4.9; 2.9; 10.1 | 4.8; 1.4; 9.6 | 4.8; 1.2; 9.4 |
+| stolen; idle | 4.2; 16.8 | 3.6; 16.3 | 3.3; 16.4 |
+| packets a MB | 56 | 59 | 59 |
+
+The median host was busy for 15.6 core-seconds, where 05218b91 took 19.5 and the trial 8.4 on [other machines](where-the-time-goes.md). In the second step the last host lost half of its core, and was never idle.
+In the other two, the last to send were idle for up to a third of the time, so they waited for others.
+
+### Windows of hosts never ran
+
+In later steps each rank asked 1,250 times for its 250 peers: once in each of five passes, for a turn of 175 kB. That accounts for the packets. The mirror had shown one turn a pair, under a simpler plan.
+The real plan cuts the array into 2,245 to 3,396 ranges, which leaves 26 to 293 in a window. A window keeps 16, so a third of the writes would lie in the wrong one, and `Rotation::new` allows a sixteenth.
+Allowing half was no faster, and the busiest link's skew rose from 1.04 to between 1.10 and 1.17. The plan must deal hot ranges to neighbouring hosts, or a pass must find its writes by tile.
+
+### Long messages gain
+
+The trial's plain TCP, with no computing. Each row is one job.
+
+| | floors: first step | later ones | packets a MB |
+|---|--:|--:|--:|
+| one message a pair | 1.43 | 1.39, **3.05** | 28, 27, 28 |
+| in seven pieces | 1.75 | 1.59, 1.63 | 44, 37, 37 |
+| one message, after an ask, with 16 admitted at once | 1.75 | 1.55, 1.59 | 32, 31, 31 |
+
+Even without credit or acknowledgements, seven pieces cost a third more packets, and about 15% more time than the first row's two good steps. Its third was not traced. An ask costs 3 packets a MB, and nearly as much time.

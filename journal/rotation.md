@@ -11,7 +11,7 @@ another's sweep. With 48 peers or more, a pass over the input serves the next fe
 | And short messages? | a little credit for each connection, and no ask | an ask for all | Sparse and tiny rounds would pay a round trip, and send empty messages. |
 | And among few hosts? | credit alone | admission too | Built, and [it left links idle](#what-failed). Each of a few peers can have credit for long messages. |
 | What survives a broken link? | the sender keeps a message until its one acknowledgement | none, and making it again from the input | [Receipts](receipts.md) cost about one packet in 26. Input that is read once and detours must keep their data anyway, so making it again would be a second mechanism. Reasoned, not built. |
-| What does a pass hold? | all sweeps for a window of hosts | a few sweeps for all hosts | At 500x2 a rank sends 601 messages for 2,496. With under 48 peers the messages are long either way. |
+| What does a pass hold? | all sweeps for a window of hosts | a few sweeps for all hosts | In the mirror of 500x2 a rank sends 601 messages for 2,496, but [a real storm's plan has too many ranges](rotation-on-real-machines.md#windows-of-hosts-never-ran). With under 48 peers the messages are long either way. |
 | How does a pass find its writes? | by up to 16 ranges of cells | a bitmap of tiles | The bitmap's gather cost 1.6 ns a write in each of five passes, on AMD's family 25. |
 | When does a merger add? | in batches, tile by tile | as records come | A long message touches every tile of the block. The mirror took 33.7 ns a write for 35.1, on a busy machine. |
 
@@ -32,7 +32,7 @@ The plan judges the links once, for all ranks, and that chooses only the middle:
 ## Figures
 
 On one quiet AMD machine, in floors: the median of three jobs in turn, and the range. Jobs ran side by side on cores of their own, with 64 MiB a rank.
-**It gains in a first step on scarce cores, and loses 6% on 40x2, where the bar was no loss.** That loss is not traced. Credit alone has it too, so it may be the schedule that we miss.
+**It gains in a first step on scarce cores, and loses 6% on 40x2, where the bar was no loss.** Credit alone has it too: [senders drift apart](#why-40x2-lost).
 
 | stored storm | 05218b91: first step | later ones | the rotation: first step | later ones | bar |
 |---|--:|--:|--:|--:|--:|
@@ -60,6 +60,14 @@ With `FAULT=stutter` it took 1.27 to 1.48, for 1.22. Its mirror with `LINK=slow`
 COSCATTER_BUDGET=64MiB taskset -c 0-3 bench/throttled 120x1 25 storm --writes 4e6 --cells 3e7
 LINK=slow cargo test --release -p coscatter-data --lib report_mirrored_host -- --ignored --nocapture
 ```
+
+## Why 40x2 lost
+
+The links' counters show the same mean use under both builds, 91%. The loss is a tail of 1.5 to 2 s, for 1. Senders that meet at a receiver fall behind, and nothing holds the others back any more.
+The last lap's results can leave only when the slowest sender has ended, and then take half a second more.
+
+That sender also sent its own results first. Now a host whose merger is into the lap that it is still sending lets its entries go first. By itself that gave steps of 9.9 s for 10.0, on a busy machine, which is no more than noise:
+the slowest sender seldom has its results long before its end. **So the loss stays**, at [1.17 floors](fewer-wakings.md#batches-of-events) for 1.13. A shorter last lap was not tried.
 
 ## What failed
 
