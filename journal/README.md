@@ -113,6 +113,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [channels](channels.md) | How does each message arrive once, over broken links? |
 | [hedging](hedging.md) | How is a death heard within 1 s, when a cut takes longer than that to go round? |
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
+| [paths](paths.md) | When is a way left, and a host given up, that still answers but delivers little or nothing? |
 | [networks](networks.md) | Which network do links take, when are they dialled, and how long does TCP wait? |
 | [one-window](one-window.md) | What left some hosts underfed, and how small can the throttle be? |
 | [receipts](receipts.md) | How does a long message cross a full link in as few packets as plain TCP needs? |

@@ -26,7 +26,10 @@ impl Job {
     }
 
     fn sources(&self, pid: Pid, id: BlockId) -> Vec<Pid> {
-        let roster = self.processes[pid].roster.as_ref().filter(|_| self.net.cuts.is_empty());
+        let roster = self.processes[pid]
+            .roster
+            .as_ref()
+            .filter(|_| self.net.cuts.is_empty() && self.net.flaws.is_empty());
         let holders = roster.into_iter().flat_map(|it| it.topology().holders(id.owner));
         let can_give = |&holder: &Pid| {
             let disk = &self.processes[holder].disk;
