@@ -26,6 +26,26 @@ fn the_late_echo_of_a_trial_in_one_stall_does_not_win_in_the_next() {
 }
 
 #[test]
+fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_win_in_the_next() {
+    let (mut peer, timeouts, way) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT), Way::Detour(Rank(2)));
+    let echo = |marks| Echo { way, marks, bytes: HEADER_BYTES, usual: Duration::ZERO };
+    for _ in 0..2 {
+        let timing = Timing::at(ms(1000));
+        let frame = Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing };
+        peer.push(ms(1000), Lane::Control, frame);
+    }
+    let marks = peer.trial(ms(2500), way, 0).0;
+    peer.echoed(ms(2600), &echo(marks), 0, &timeouts);
+    peer.acknowledge(ms(2600), [1, 0], false, &timeouts);
+    let ways = [9000, 9100].map(|at| {
+        let marks = peer.trial(ms(at), way, 0).0;
+        peer.echoed(ms(at + 1), &echo(marks), 0, &timeouts);
+        peer.way
+    });
+    assert_eq!(ways, [Way::Usual, way]);
+}
+
+#[test]
 fn a_peer_that_gets_only_short_frames_is_suspected_after_the_timeout_and_until_long_ones_pass() {
     for stops in [|(_, to)| to == 1, |(from, _): (u32, u32)| from == 0] {
         let mut ranks = Ranks::on(&[0, 1, 2]);
@@ -81,6 +101,13 @@ fn an_exam_is_passed_on_any_steady_way_and_failed_on_one_that_mostly_backs_off()
         [&[0][..], &[600], &[3000], &[0, 0, 200], &[0, 3000, 3000, 3000]].map(fails_exam),
         [false, false, false, false, true]
     );
+}
+
+/// An exam allows for its quickest round trip, however long ago that was.
+#[test]
+#[should_panic(expected = "a full link has failed")]
+fn known_issue_a_link_whose_queue_fills_during_an_exam_fails_it() {
+    assert!(!fails_exam(&[&[0; 3][..], &[1000; 500]].concat()), "a full link has failed");
 }
 
 /// Rank 0 reaches rank 3 through rank 1, and the usual way back is through rank 2. A reader nudges its holder after 500 ms.

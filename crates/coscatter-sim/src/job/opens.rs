@@ -3,6 +3,7 @@
 use super::Job;
 use crate::agenda::Pid;
 use crate::disk::Health;
+use crate::net::Flaw;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Round, Time};
 use coscatter_core::node::{Answer, Ticket};
@@ -29,7 +30,7 @@ impl Job {
         let roster = self.processes[pid]
             .roster
             .as_ref()
-            .filter(|_| self.net.cuts.is_empty() && self.net.flaws.is_empty());
+            .filter(|_| self.net.cuts.is_empty() && self.net.flaws.iter().all(Flaw::only_delays));
         let holders = roster.into_iter().flat_map(|it| it.topology().holders(id.owner));
         let can_give = |&holder: &Pid| {
             let disk = &self.processes[holder].disk;

@@ -96,6 +96,11 @@ pub enum Losses {
 }
 
 impl Flaw {
+    /// The guarantees let any other count as a cut.
+    pub fn only_delays(&self) -> bool {
+        matches!(self.loses, Losses::Percent(..=15))
+    }
+
     pub fn any(rng: &mut fastrand::Rng, on: Cut) -> Flaw {
         let percent = rng.pick(&[5, 15, 30, 50]);
         Flaw { on, loses: rng.pick(&[Losses::Percent(percent), Losses::LongerThan(1500)]) }

@@ -46,12 +46,44 @@ fn starve(trial: &mut Trial, pids: std::ops::Range<usize>, time: Duration) {
 }
 
 #[test]
-fn a_step_in_which_a_relay_is_starved_for_1_s_has_no_resends_or_detours() {
+fn a_step_in_which_a_relay_is_starved_for_1400_ms_has_no_resends_or_detours() {
     // Every rank of a host of two, and of a host of three.
     let counts: [_; 5] = std::array::from_fn(|pid| {
-        repairs(loaded(pid as u64, 500_000), |trial| starve(trial, pid..pid + 1, ms(1000)))
+        repairs(loaded(pid as u64, 500_000), |trial| starve(trial, pid..pid + 1, ms(1400)))
     });
     assert_eq!(counts, [[0; 2]; 5]);
+}
+
+#[test]
+fn a_step_in_which_a_relay_is_starved_for_3_s_commits_and_leaves_no_resends_or_detours_to_the_next() {
+    let counts: [_; 5] = std::array::from_fn(|pid| {
+        let mut trial = loaded(pid as u64, 500_000);
+        let round = trial.call();
+        trial.pass_time(ms(600)).unwrap();
+        starve(&mut trial, pid..pid + 1, ms(3000));
+        trial.commit(round).unwrap();
+        repairs_of_a_later_step(trial)
+    });
+    assert_eq!(counts, [[0; 2]; 5]);
+}
+
+#[test]
+#[should_panic(expected = "repairs with no loss")]
+fn known_issue_a_step_soon_after_heavy_loss_has_resends_and_detours() {
+    let counts: [_; 8] = std::array::from_fn(|seed| {
+        let mut trial = lossy(seed as u64);
+        trial.step().unwrap();
+        trial.job.net.loss = None;
+        repairs_of_a_later_step(trial)
+    });
+    assert_eq!(counts, [[0; 2]; 8], "repairs with no loss");
+}
+
+/// Ways have had a timeout in which to come back.
+fn repairs_of_a_later_step(mut trial: Trial) -> [u64; 2] {
+    trial.pass_time(ms(10_000)).unwrap();
+    trial.job.processes.iter_mut().for_each(|process| process.repairs = [0; 2]);
+    repairs(trial, |_| {})
 }
 
 /// No other way would reach its ranks.
@@ -72,7 +104,7 @@ fn a_cut_among_such_stalls_is_still_gone_round() {
 #[test]
 fn steps_whose_connections_all_back_off_for_seconds_commit_in_little_more_time_than_without_detours() {
     let mean = (0..108).map(|seed| lossy(seed).step().unwrap().time).sum::<Duration>() / 108;
-    assert!(mean < ms(26_000), "{mean:?}");
+    assert!(mean < ms(25_000), "{mean:?}");
 }
 
 #[test]
