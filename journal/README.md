@@ -113,6 +113,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [channels](channels.md) | How does each message arrive once, over broken links? |
 | [hedging](hedging.md) | How is a death heard within 1 s, when a cut takes longer than that to go round? |
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
+| [paths](paths.md) | When is a way left, and a host given up, that still answers but delivers little or nothing? |
 | [networks](networks.md) | Which network do links take, when are they dialled, and how long does TCP wait? |
 | [one-window](one-window.md) | What left some hosts underfed, and how small can the throttle be? |
 | [receipts](receipts.md) | How does a long message cross a full link in as few packets as plain TCP needs? |
@@ -192,6 +193,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [check-of-changed-tests-after-limbs](check-of-changed-tests-after-limbs.md) | Did the new data path, spares and checkpoints weaken any test? |
 | [check-of-changed-tests-after-resizing](check-of-changed-tests-after-resizing.md) | Did resizing, halos, the scan and the new throttle weaken any test or promise? |
 | [check-of-changed-tests-after-the-rotation](check-of-changed-tests-after-the-rotation.md) | Did the job's id, the rotation and steps weaken any test or promise? |
+| [check-of-tests-changed-for-paths](check-of-tests-changed-for-paths.md) | Did judging paths loosen any test or judge? |
 | [check-of-the-rotation-and-steps](check-of-the-rotation-and-steps.md) | Do the new exchange, steps and ids keep their promises under faults, on real processes? |
 | [seeds-after-the-rules](seeds-after-the-rules.md) | Do the model check and 93,000 new seeds pass under the rules for worlds and stores? |
 | [build-times](build-times.md) | How is a release compiled, and which checks may run side by side? |

@@ -1,5 +1,7 @@
 # Bug 50: steps without a fault had resends and detours
 
+A stall of over 1.5 s is now [gone round on purpose](paths.md), and the tests below have been replaced.
+
 **Found by** the review that opened this round.
 
 **How it showed.** The simulator's test of stalls passed with its own eight seeds, and failed with 6 of the next 100.

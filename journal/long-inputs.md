@@ -1,7 +1,5 @@
 # Long inputs: a host holds its sums from lot to lot
 
-**Lots in step, reading cold tables first, passes for cells that repeat all over, and the bound of 3,072 tiles are not in the code at present.** The figures include them. They are in 8d5632a6, and were taken out with the judging of paths, since the whole tests had not passed on them.
-
 **Decision.** A source that streams takes only half of its pool. The aggregator gets the other half for tables, in which it holds the sums of the busiest buckets until no source can add to them.
 
 An input of over six pools streams, and so does an accumulation of over one. Each lot was merged alone, so ten times the writes into the same cells sent 64 times the bytes.

@@ -90,5 +90,5 @@ It costs 0.9 packets a MB, and no processor time that stands out from the noise.
 - **Tail-loss probes in a job's first step**: 0.2 a message, which is 1.3% of the bytes. A connection's round trip dates from the join, when no queue stood. Only a setting of the machine turns them off. Later steps have under 0.02.
 - **Slow start after idling** is likewise the machine's. It leaves ten packets, which is more than a peer has in flight unless packets are short.
 - **Links are 5 to 9% short of full** in A and B. A deeper queue gained up to 4%, and had receivers drop packets.
-- **A path is still judged by small probes**, so one that drops only long packets, or loses 30% of all, is not left. Receipts could show that, but the voters' pings would have to be long too, and the simulator has neither fault.
+- Receipts say nothing of a path's health. [Trials](paths.md) do.
 - Only a link to the peer itself gives receipts. Relayed and detoured fragments, and all in the simulator, are acknowledged as before.

@@ -25,7 +25,7 @@ or a late one.
 
 | weather | share | faults | checked beside the answers, outcomes and recovery |
 |---|---|---|---|
-| mild | 20% | resets, damage, and one short pause or cut at a time | no round is refused |
+| mild | 20% | resets, damage, and one short pause, slow host, or cut or lossy path at a time | no round is refused |
 | single | 20% | one rank or host dies, goes silent or fills its disk | the 1 s, timeout + 2 s and 5 s bounds; reads from the copy |
 | storm | 50% | all of them on top of each other, with partitions, lost disks, skewed clocks and older incarnations | |
 | hostile | 10% | the same, with forged messages and stores | only that nothing panics or queues without bound |

@@ -1,5 +1,7 @@
 # Telling a stall from a cut
 
+This rule has since been [replaced](paths.md).
+
 **Decision.** A quiet channel keeps its usual way for 32 times the longest delay that its rank has lately measured to *any* peer, and at most 3 s
 or half the timeout. That counts from the first echo by another way. Before, it was 32 round trips of that one echo. See `channel/patience.rs`.
 

@@ -1,7 +1,5 @@
 # Two partitions on fast links
 
-**Lots in step, reading cold tables first, passes for cells that repeat all over, and the bound of 3,072 tiles are not in the code at present.** The figures include them. They are in 8d5632a6, and were taken out with the judging of paths, since the whole tests had not passed on them.
-
 **Decision.** On fast links, a round with open tables is partitioned twice if it has over 1,024 tiles, or over 3,072 if its inputs fit the pool. A source reads its input once, into one partition for each *zone*: up to 256 tiles behind one connection.
 The far end partitions each message by tile while it is in the cache, and lends those pages to the mergers of its host.
 
@@ -28,15 +26,16 @@ On a quiet AMD machine with AVX2, three runs of each build in turn. **The mirror
 | storm | 37, 37, 39 | 29, 29, 32 | half; it is 0.78 |
 | calm and storm over the roofline of 4.8 ns | 7.3; 7.7 | 4.0; 6.0 | 3 |
 | the mirror with `LINK=slow` | 33, 40, 38 | 35, 39, 41 | |
-| `4x8 0 calm --writes 4e7 --cells 3.125e7`, later steps, s | 1.46, 1.89, 1.83 | 1.42, 1.54, 1.21 | 0.6 times; it is 0.78 |
-| storm | 1.67, 1.68, 1.59 | 1.49, 1.59, 1.39 | 0.6 times; it is 0.89 |
+| `4x8 0 calm --writes 4e7 --cells 3.125e7`, later steps, s | 1.45, 1.76, 1.66 | 1.41, 1.36, 1.25 | 0.6 times; it is 0.82 |
+| storm | 1.63, 1.61, 1.47 | 1.57, 1.58, 1.57 | 0.6 times; it is 0.98 |
 | `bench/run 8x4 0 calm 5e6 3.2e7`, bare, times as fast as the best MPI | 1.43, 1.61, 1.63 | 1.55, 1.76, 1.50 | 2.2 |
 | stored | 1.11, 1.27, 1.34 | 1.22, 1.29, 1.17 | 1.7 |
 | storm, bare | 1.95, 2.74, 2.38 | 1.90, 2.33, 2.05 | 3 |
 | stored | 1.68, 1.85, 1.81 | 1.51, 1.95, 1.70 | 2.5 |
 
-4x8 and 8x4 have under 1,024 tiles, and so no zones. The figures for 4x8 are those of the slow way, forced. Such rounds now [take its passes and combine](long-inputs.md#what-failed) on fast links too, which was not timed again there.
-The first of those calm jobs before took the slow way by its own verdict. **The bare storm on 8x4 was 3 to 18% slower in all three runs**, which is within the runs' range, and not traced. The second run waited 16 core-seconds for the machine's host.
+4x8 and 8x4 have under 1,024 tiles, and so no zones. 4x8 ran in a later race, and gains by [taking passes and combining](long-inputs.md#what-failed). Its first steps are within 1.2 times the later ones.
+The first of its calm jobs before took the slow way by its own verdict, and waited 15 core-seconds for the machine's host; the second race against MPI waited 16.
+The bare storm on 8x4 was 3 to 18% slower in all three races against MPI. In the later race it was not: 0.197, 0.189 and 0.187 s, for 0.200, 0.190 and 0.207.
 The roofline reads 12 bytes, writes 10, sends 10 over loopback and adds once, with eight cores busy.
 
 An earlier build, without the last two changes below, ran in another state of that machine: the mirror's calm took 29, 28 and 25 ns for 60, 39 and 37, and its storm 41, 32 and 33 for 53, 43 and 47. The trial in C took 18, 14 and 14.

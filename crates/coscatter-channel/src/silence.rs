@@ -4,6 +4,7 @@ use super::Channels;
 use super::clock::Wait;
 use super::frame::{Header, Kind, Way};
 use super::peer::{Health, Lane, Peer};
+use super::probation::Owed;
 use coscatter_base::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,14 +27,45 @@ impl Channels {
         self.peers.iter().filter(move |(_, peer)| is_quiet(peer)).map(|(&rank, _)| rank)
     }
 
+    /// The peers that have answered, but with which long frames have not got through since.
+    pub fn choked(&self, now: Time) -> impl Iterator<Item = Rank> {
+        let is_choked = move |peer: &Peer| peer.probation.has_witnessed(now, self.timeouts.detour / 2);
+        self.peers.iter().filter(move |(_, peer)| is_choked(peer)).map(|(&rank, _)| rank)
+    }
+
+    /// Counts no answer of `rank` until it has shown that it carries bulk. If that is overdue, the same goes for all its host.
+    pub fn examine(&mut self, now: Time, rank: Rank) {
+        let (Some(roster), timeouts) = (self.roster.clone(), self.timeouts) else { return };
+        let is_overdue =
+            self.peers.get(&rank).is_some_and(|it| it.probation.has_lasted(now, timeouts.detour));
+        let (members, bytes) =
+            (roster.topology().members(roster.topology().host(rank)), self.packet_bytes(rank));
+        for &member in members.iter().filter(|&&it| bytes > 0 && (it == rank || is_overdue)) {
+            self.open(member)
+                .into_iter()
+                .for_each(|peer| peer.put_on_probation(now, Owed::Exam, bytes, &timeouts));
+        }
+        self.look_by(now + timeouts.probe);
+    }
+
+    /// Whether `rank` counts as silent because bulk does not get through, though its short messages may.
+    pub fn has_failed_probation(&self, now: Time, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.has_failed_probation(now, &self.timeouts))
+    }
+
+    /// Whether `rank` is suspected on no other grounds than [that](Self::examine).
+    pub fn fails_only_exam(&self, now: Time, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.fails_only_exam(now, &self.timeouts))
+    }
+
     /// Whether `rank` refuses to be dialled, or has owed an answer for `wait`.
     pub fn fails_to_answer(&self, now: Time, rank: Rank, wait: Duration) -> bool {
-        self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait))
+        self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait, &self.timeouts))
     }
 
     /// Since when `rank` has owed an answer, if it does.
     pub fn unanswered_since(&self, rank: Rank) -> Option<Time> {
-        self.peers.get(&rank)?.unanswered_since().filter(|&since| since <= self.now)
+        self.peers.get(&rank)?.unanswered_since(self.now, &self.timeouts).filter(|&since| since <= self.now)
     }
 
     /// When `rank` was last heard from, if it owes no answer.

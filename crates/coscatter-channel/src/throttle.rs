@@ -106,6 +106,11 @@ impl Throttle {
         self.last_wait > QUEUED
     }
 
+    /// The mean round trip of bulk.
+    pub fn round_trip(&self) -> Duration {
+        self.outlet.round_trip()
+    }
+
     /// When more can be released, if no frame comes before.
     pub fn wake_at(&self) -> Option<Time> {
         let room_at = (!self.turns.is_empty()).then(|| self.outlet.room_at());

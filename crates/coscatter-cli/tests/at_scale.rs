@@ -119,6 +119,18 @@ fn memory_stays_within_its_bound_when_the_input_is_several_times_the_budget() {
 }
 
 #[test]
+fn memory_stays_within_its_bound_when_writes_are_partitioned_twice_or_their_sums_are_held() {
+    let _alone = alone();
+    let settings = format!("{BUDGET} LINKS=fast");
+    assert!(is_within_bound(&bench(
+        "-n 16 --hosts 16",
+        &settings,
+        "storm --writes 1e6 --cells 1e6 --steps 3"
+    )));
+    assert!(is_within_bound(&bench("-n 4 --hosts 4", &settings, "calm --writes 8e6 --cells 2e5 --steps 3")));
+}
+
+#[test]
 fn memory_stays_within_its_bound_when_values_span_two_thousand_binades() {
     let _alone = alone();
     assert!(is_within_bound(&bench("-n 8 --hosts 4", BUDGET, "binades --writes 2e6 --cells 1e6 --steps 2")));

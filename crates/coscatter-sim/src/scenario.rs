@@ -9,7 +9,7 @@ use std::time::Duration;
 /// Which faults strike, and so which promises can be held against the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum FaultMix {
-    /// Resets, damaged frames, short pauses and single cuts: no round may be refused.
+    /// Resets, damaged frames, short pauses, slow hosts, and single paths that are cut or lose packets: no round may be refused.
     Mild,
     /// One rank or host at a time goes down or fills its disks: the time bounds must hold.
     Single,

@@ -34,15 +34,17 @@ KINDS = {
 }
 # These come only where a topology asks for them.
 MORE_KINDS = {"slow_link": (4, ["host"]), "pause_in_turn": (4, ["host"]), "asked_while_busy": (2, ["host"])}
-ALL_KINDS = KINDS | MORE_KINDS
+# These come only with `--only`.
+NAMED_KINDS = {"flawed_path": (3, ["host"])}
+ALL_KINDS = KINDS | MORE_KINDS | NAMED_KINDS
 # These leave processes and disks alone, so they can share a victim with another fault.
-NETWORK = {"reset", "damage", "cut", "partition", "strangers", "slow_link", "asked_while_busy"}
+NETWORK = {"reset", "damage", "cut", "flawed_path", "partition", "strangers", "slow_link", "asked_while_busy"}
 
 
-def possible_kinds(job):
-    kinds = set(job.topology.kinds or KINDS)
+def possible_kinds(job, named):
+    kinds = set(job.topology.kinds or KINDS) | (NAMED_KINDS.keys() & named)
     if len(job.machines) < 3:
-        kinds -= {"cut"}
+        kinds -= {"cut", "flawed_path"}
     if len(job.machines) < 2:
         kinds -= {"reset", "damage", "partition"}
     if job.topology.durability == "bare":
@@ -133,7 +135,7 @@ def direct(job, seconds, kinds):
     if job.topology.scenes:
         scenes.play(job, seconds, kinds)
     else:
-        run(job, seconds, sorted(possible_kinds(job) & set(kinds or ALL_KINDS)) or ["slow_caller"])
+        run(job, seconds, sorted(possible_kinds(job, kinds) & set(kinds or ALL_KINDS)) or ["slow_caller"])
     if any(job.settings["KEY"] in log.read_text() for log in RECORDS.glob("*.log")):
         raise Broken("the key is in a log")
 

@@ -254,14 +254,19 @@ class Strike:
             self._hold(self.dice.uniform(0.3, 1.2))
             self.fault["packets damaged"] = lift()
 
-    def cut(self):
+    def flawed_path(self) -> None:
+        """A path that drops long packets, or many, must be gone round as a cut one is."""
+        self.cut(self.dice.choice(["meta length > 1500", "numgen random mod 100 < 30"]))
+
+    def cut(self, which=""):
         machines = self.job.machines
         other = self.dice.choice([it for it in range(len(machines)) if it != self.host])
         ways = self.dice.choice(
             [[(self.host, other)], [(other, self.host)], [(self.host, other), (other, self.host)]]
         )
         with self._logged("cut", ways=ways):
-            lifts = [machines[to].filter(arriving=f"ip saddr {machines[by].address} drop") for by, to in ways]
+            rule = f"ip saddr {{}} {which} drop".format
+            lifts = [machines[to].filter(arriving=rule(machines[by].address)) for by, to in ways]
             self._hold_under_load()
             for lift in lifts:
                 lift()

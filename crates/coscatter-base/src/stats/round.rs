@@ -81,7 +81,7 @@ pub struct Stats {
     pub weight: f64,
     /// Finished values that this rank forwarded to their owners.
     pub entries_forwarded: u64,
-    /// Entries that this rank sorted, since they were too thinly spread for a buffer for each tile.
+    /// Entries that this rank partitioned a second time, since the tiles were too many for a buffer each. They may be other hosts'.
     pub entries_sorted: u64,
     /// Entries that it handed over in the middle of a pass, so that its host could not merge them all.
     pub entries_streamed: u64,

@@ -128,23 +128,19 @@ fn a_peer_that_wakes_and_reads_a_detour_first_is_sent_nothing_again() {
 }
 
 #[test]
-fn a_cut_is_gone_round_later_while_other_peers_are_slow_but_long_before_the_timeout() {
+fn a_stuck_message_goes_another_way_within_2_s_however_slow_other_peers_are() {
     let ms = Duration::from_millis;
-    // How late another peer's answer was and how long ago, and between which times the detour is taken.
-    let cases = [(0, 0, [1500, 2300]), (200, 0, [4500, 5500]), (200, 21_000, [1500, 2300])];
-    for (hosts, (late, ago, [least, most])) in
-        [3, 256].into_iter().flat_map(|it| cases.map(|case| (it, case)))
-    {
+    for (hosts, late, bytes) in [(3, 0, 1), (3, 200, 1), (3, 1000, 50_000), (256, 0, 1), (256, 200, 50_000)] {
         let mut ranks = Ranks::on(&(0..hosts).collect::<Vec<_>>());
         ranks.send(0, 2, 0..1);
         ranks.now += ms(late);
-        ranks.run(ms(100 + ago), |_, _| 1);
-        ranks.send(0, 1, 0..1);
-        let arrived = [least, most - least].map(|time| {
+        ranks.run(ms(100), |_, _| 1);
+        ranks.channels[0].send(ranks.now, Rank(1), Lane::Control, vec![0; bytes].into());
+        let arrived = [1500, 500].map(|time| {
             ranks.run(ms(time), |link, _| usize::from(link != (0, 1)));
             ranks.got[1].len()
         });
-        assert_eq!(arrived, [0, 1], "on {hosts} hosts, {ago} ms after an answer that was {late} ms late");
+        assert_eq!(arrived, [0, 1], "on {hosts} hosts, after an answer that was {late} ms late");
     }
 }
 

@@ -1,4 +1,4 @@
-//! A connection backs off for seconds and loses nothing, so nothing should be sent again.
+//! Ways that deliver late, or only short frames.
 
 use super::*;
 
@@ -7,60 +7,107 @@ const fn ms(millis: u64) -> Duration {
 }
 
 #[test]
-fn the_late_echo_of_a_search_in_one_stall_does_not_shorten_the_wait_in_the_next() {
-    let (mut peer, mut timeouts) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT));
-    let detour = Way::Detour(Rank(2));
-    timeouts.note_wait(ms(1000), ms(1000));
-    let earlier = peer.marks(ms(950));
+fn the_late_echo_of_a_trial_in_one_stall_does_not_win_in_the_next() {
+    let (mut peer, timeouts, way) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT), Way::Detour(Rank(2)));
+    let echo = |marks| Echo { way, marks, bytes: HEADER_BYTES, usual: Duration::ZERO };
+    let earlier = [(); 2].map(|()| echo(peer.trial(ms(950), way, 0).0));
     let frame =
         Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing: Timing::at(ms(1000)) };
     peer.push(ms(1000), Lane::Control, frame);
-    peer.echoed(ms(1001), detour, &earlier, &timeouts);
-    let ways = [2500, 4100, 5600].map(|at| {
-        let marks = peer.marks(ms(at));
-        peer.echoed(ms(at + 1), detour, &marks, &timeouts);
+    for (at, echo) in [2500, 9000].into_iter().zip(&earlier) {
+        peer.echoed(ms(at), echo, 0, &timeouts);
+    }
+    let ways = [9000, 9100].map(|at| {
+        let marks = peer.trial(ms(at), way, 0).0;
+        peer.echoed(ms(at + 1), &echo(marks), 0, &timeouts);
         peer.way
     });
-    assert_eq!(ways, [Way::Usual, Way::Usual, detour]);
+    assert_eq!(ways, [Way::Usual, way]);
 }
 
 #[test]
-fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_shorten_the_wait_in_the_next() {
-    let (mut peer, mut timeouts) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT));
-    let detour = Way::Detour(Rank(2));
-    timeouts.note_wait(ms(1000), ms(1000));
+fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_win_in_the_next() {
+    let (mut peer, timeouts, way) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT), Way::Detour(Rank(2)));
+    let echo = |marks| Echo { way, marks, bytes: HEADER_BYTES, usual: Duration::ZERO };
     for _ in 0..2 {
         let timing = Timing::at(ms(1000));
         let frame = Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing };
         peer.push(ms(1000), Lane::Control, frame);
     }
-    let marks = peer.marks(ms(2500));
-    peer.echoed(ms(2600), detour, &marks, &timeouts);
-    peer.acknowledge(ms(2600), Way::Usual, [1, 0], &mut timeouts);
-    let ways = [4100, 5700, 7200].map(|at| {
-        let marks = peer.marks(ms(at));
-        peer.echoed(ms(at + 1), detour, &marks, &timeouts);
+    let marks = peer.trial(ms(2500), way, 0).0;
+    peer.echoed(ms(2600), &echo(marks), 0, &timeouts);
+    peer.acknowledge(ms(2600), [1, 0], false, &timeouts);
+    let ways = [9000, 9100].map(|at| {
+        let marks = peer.trial(ms(at), way, 0).0;
+        peer.echoed(ms(at + 1), &echo(marks), 0, &timeouts);
         peer.way
     });
-    assert_eq!(ways, [Way::Usual, Way::Usual, detour]);
+    assert_eq!(ways, [Way::Usual, way]);
 }
 
-/// Two stalls of 3 s, on the two hops of a way. Until it ends, that looks like a cut, which must be gone round by then.
 #[test]
-#[should_panic(expected = "resends with no fault")]
-fn known_issue_a_stall_of_over_half_the_timeout_has_resends() {
-    let (mut ranks, mut stalled) = (Ranks::on(&[0, 1, 2]), Vec::new());
-    ranks.send(0, 2, 0..1);
-    ranks.now += ms(200);
-    ranks.run(ms(100), |_, _| 1);
-    ranks.send(0, 1, 0..1);
-    ranks.run(ms(6000), |link, frame| {
-        stalled.extend((link == (0, 1)).then(|| frame.clone()));
-        usize::from(link != (0, 1))
-    });
-    stalled.into_iter().for_each(|frame| _ = ranks.channels[1].receive(ranks.now, Rank(0), frame));
-    ranks.run(TIMEOUT, |_, _| 1);
-    assert_eq!(ranks.channels[0].traffic().resends, 0, "resends with no fault");
+fn a_peer_that_gets_only_short_frames_is_suspected_after_the_timeout_and_until_long_ones_pass() {
+    for stops in [|(_, to)| to == 1, |(from, _): (u32, u32)| from == 0] {
+        let mut ranks = Ranks::on(&[0, 1, 2]);
+        ranks.channels[0].send(ranks.now, Rank(1), Lane::Control, vec![7; 5000].into());
+        let suspects = [10_000, 1500, 20_000].map(|time| {
+            ranks.run(ms(time), |link, frame| usize::from(!stops(link) || frame.bytes() <= 1500));
+            ranks.channels[0].suspects().len()
+        });
+        assert_eq!(suspects, [0, 1, 1]);
+        ranks.run(ms(2000), |_, _| 1);
+        assert_eq!((&ranks.got[1][..], ranks.channels[0].suspects().len()), (&[7][..], 0));
+    }
+}
+
+#[test]
+fn a_way_that_drops_long_frames_is_left_for_one_that_does_not_and_not_taken_again() {
+    for good in 2..6 {
+        let mut ranks = Ranks::on(&[0, 1, 2, 3, 4, 5]);
+        ranks.channels[0].send(ranks.now, Rank(1), Lane::Control, vec![7; 5000].into());
+        for _ in 0..40 {
+            ranks.channels[0].retry_direct(ranks.now);
+            ranks.run(ms(750), |(from, to), frame| {
+                usize::from(to != 1 || from == good || frame.bytes() <= 1500)
+            });
+        }
+        assert_eq!(
+            (&ranks.got[1][..], ranks.channels[0].peers[&Rank(1)].way),
+            (&[7][..], Way::Detour(Rank(good)))
+        );
+    }
+}
+
+/// Rank 0 examines rank 1 for two timeouts. Each of the frames to that rank takes the next of `delays`, and keeps its order.
+fn fails_exam(delays: &[u64]) -> bool {
+    let (mut ranks, mut flight, mut delays) = (Ranks::on(&[0, 1]), VecDeque::new(), delays.iter().cycle());
+    ranks.channels[0].examine(ranks.now, Rank(1));
+    for _ in 0..2 * TIMEOUT.as_millis() / 5 {
+        let now = ranks.now;
+        ranks.run(ms(5), |(_, to), frame| {
+            flight.extend((to == 1).then(|| (now + ms(*delays.next().unwrap()), frame.clone())));
+            usize::from(to != 1)
+        });
+        while let Some((_, frame)) = flight.pop_front_if(|(at, _)| *at <= ranks.now) {
+            ranks.channels[1].receive(ranks.now, Rank(0), frame);
+        }
+    }
+    ranks.channels[0].health(ranks.now, Rank(1)) == Health::Silent
+}
+
+#[test]
+fn an_exam_is_passed_on_any_steady_way_and_failed_on_one_that_mostly_backs_off() {
+    assert_eq!(
+        [&[0][..], &[600], &[3000], &[0, 0, 200], &[0, 3000, 3000, 3000]].map(fails_exam),
+        [false, false, false, false, true]
+    );
+}
+
+/// An exam allows for its quickest round trip, however long ago that was.
+#[test]
+#[should_panic(expected = "a full link has failed")]
+fn known_issue_a_link_whose_queue_fills_during_an_exam_fails_it() {
+    assert!(!fails_exam(&[&[0; 3][..], &[1000; 500]].concat()), "a full link has failed");
 }
 
 /// Rank 0 reaches rank 3 through rank 1, and the usual way back is through rank 2. A reader nudges its holder after 500 ms.

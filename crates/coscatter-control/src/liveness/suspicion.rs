@@ -6,6 +6,7 @@
 //!
 //! A reporter may have been cut off for most of a silence, so each voter must see a whole timeout of it for itself. To begin in
 //! time, voters ping on a *doubt*: word that a rank has been late to answer its neighbour in the tree.
+//! If the word is that it is *choked*, they examine whether it carries bulk, and count no other answer.
 //!
 //! Invariant: any majority includes a voter on the side of a partition that has most voters, and that voter reaches
 //! all of its side. So no rank of that side is named, however late the other side's reports and confirmations arrive.
@@ -23,6 +24,7 @@ pub(crate) const REPORT_GAP: Duration = Duration::from_millis(500);
 const REPORT_LIFE: Duration = Duration::from_millis(1500);
 /// Two ranks can lack any way to each other, and both reach the voters. A report that is kept up for this long is
 /// confirmed unseen, or the round would wait for ever. TCP takes 5 s to give up a connection after a partition.
+/// That is not for a failed exam, which may be the fault of the voter that held it.
 const PERSISTENCE: Duration = Duration::from_secs(10);
 /// The most suspects that a rank passes on, or a voter pings, at a time. One is enough to fail the round.
 const MAX_SUSPECTS: usize = 16;
@@ -37,6 +39,8 @@ pub(crate) struct Report {
 /// What the reporter has seen of a suspect, from the least certain to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Symptom {
+    /// It answers, but bulk does not get through.
+    Choked,
     Silent,
     /// Nobody listens at its address, though a firewall may be why.
     Gone,
@@ -48,7 +52,7 @@ impl Symptom {
     /// How long a voter gives the suspect to answer, if less than the timeout.
     fn ping_wait(self) -> Option<Duration> {
         match self {
-            Symptom::Silent => None,
+            Symptom::Silent | Symptom::Choked => None,
             Symptom::Gone => Some(PING_WAIT_IF_GONE),
             Symptom::Dead => Some(Duration::ZERO),
         }
@@ -133,7 +137,8 @@ impl Inquiry {
                 suspect.first_report = suspect.last_report;
             }
             suspect.symptom.ping_wait().map_or(is_away(*rank), |wait| is_lost(*rank, wait))
-                || suspect.last_report >= suspect.first_report + PERSISTENCE
+                || (suspect.symptom > Symptom::Choked
+                    && suspect.last_report >= suspect.first_report + PERSISTENCE)
         };
         let mut ranks: Vec<Rank> = self.suspects.extract_if(.., is_confirmed).map(|(rank, _)| rank).collect();
         if let Some(rank) = last_named.filter(|&rank| !ranks.is_empty() && is_lost(rank, PING_WAIT)) {

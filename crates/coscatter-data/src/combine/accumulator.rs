@@ -192,6 +192,18 @@ impl Accumulator {
         entries.fetch_start();
     }
 
+    /// Reads a table that has left the cache, in order, if so many entries are `coming` that they would fetch most of it.
+    ///
+    /// They would do so a line at a time, and ever fewer of those misses would overlap. `coming` counts up to the number given.
+    pub fn warm_up(&self, coming: impl FnOnce(usize) -> usize) {
+        const LINE_WORDS: usize = 8;
+        let memory = with_table!(&self.table, table => table.memory());
+        let lines = memory.len() / LINE_WORDS;
+        if coming(lines) >= lines {
+            std::hint::black_box(memory.iter().step_by(LINE_WORDS).fold(0, |all, word| all | word));
+        }
+    }
+
     /// Replaces `run` with the lowest touched slots, and clears them. Returns whether nothing is left.
     ///
     /// The entries are merged but not rounded: adding them elsewhere preserves the exact sum. There are

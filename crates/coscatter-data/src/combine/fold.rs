@@ -167,6 +167,10 @@ impl<F: Fold> Table for Folded<F> {
         &mut self.states
     }
 
+    fn memory(&self) -> &[u64] {
+        &self.states
+    }
+
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
         mark(self.touched.words(), slot);
         Ok(())

@@ -142,6 +142,10 @@ impl Table for Winners {
         bytemuck::cast_slice_mut(&mut self.keys)
     }
 
+    fn memory(&self) -> &[u64] {
+        bytemuck::cast_slice(&self.keys)
+    }
+
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
         mark(self.touched.words(), slot);
         Ok(())

@@ -18,6 +18,8 @@ pub use coscatter_base::NoMemory;
 pub(super) trait Table {
     fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory>;
     fn states(&mut self) -> &mut [u64];
+    /// What additions write to.
+    fn memory(&self) -> &[u64];
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory>;
     fn mark_states(&mut self);
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool;

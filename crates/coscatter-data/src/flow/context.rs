@@ -136,6 +136,13 @@ impl Context {
         pays && self.is_planned && self.zones.is_none() && !self.budget.aggregates_wide_sums
     }
 
+    /// Whether a host writes most cells, and each several times. Even on a fast link it then pays to read an input again, so that
+    /// all of a tile's entries are combined while its table is in the cache.
+    pub fn repeats_all_over(&self) -> bool {
+        let values = self.routes.tiling.layout().cells().saturating_mul(self.spec.components.into());
+        self.has_repeats && !self.is_gather && self.entries / self.topology().hosts() as u64 >= values / 2
+    }
+
     /// About how many entries a merger can expect.
     pub fn entries_a_rank(&self) -> usize {
         (self.entries / self.topology().size() as u64) as usize

@@ -80,6 +80,12 @@ impl Feed {
         self.head.is_none() && self.reading.is_some_and(|it| !it.is_last)
     }
 
+    /// Whether its source will add to the sweep of its first span.
+    fn is_streamed(&self) -> bool {
+        let (until, served) = self.progress();
+        self.head.is_some_and(|(turn, _)| turn.sweep >= until.max(served.until))
+    }
+
     fn is_at(&self, turn: Turn) -> bool {
         self.head.is_some_and(|(head, _)| head == turn)
     }
@@ -133,6 +139,15 @@ impl Feed {
     }
 }
 
+/// A streamed lot waits until so many `senders` have one, so that a table is fetched once for all, and a cell crosses the link once.
+///
+/// It does not if another list has come behind it. A sender that lacks pages lends an empty one.
+fn are_in_step(context: &Context, feeds: &[Feed], senders: usize) -> bool {
+    let is_pressed = |feed: &Feed| feed.lists.len() > 1 || feed.reading.is_some_and(|it| !it.is_last);
+    feeds.iter().filter(|feed| feed.head.is_some() || feed.has_ended(context)).count() >= senders
+        || feeds.iter().any(|feed| feed.head.is_some() && is_pressed(feed))
+}
+
 /// What waits for one stage of this rank.
 pub(crate) struct Inbox {
     /// By local rank, with the one that was read last.
@@ -177,29 +192,22 @@ impl Inbox {
     }
 
     /// Whether some source needs its spans back, or has a later lot behind them, which may go back to an earlier sweep.
-    ///
-    /// The lot of a far end waits for those of the others, so that one fetch of a table serves all, or until another list follows it.
     pub fn is_urgent(&self, context: &Context) -> bool {
-        if self.is_empty() {
-            return false;
-        }
-        let (sources, far_ends) = self.feeds.split_at(context.neighbours().len());
         let needs_pages = |feed: &&Feed| {
             feed.head.is_some() && !(feed.has_ended(context) && feed.until() == context.sweeps())
         };
-        let is_pressed = |feed: &Feed| feed.lists.len() > 1 || feed.reading.is_some_and(|it| !it.is_last);
-        let ready = far_ends.iter().filter(|feed| feed.head.is_some() || feed.has_ended(context));
-        let are_all_ready = ready.count() >= context.topology().place_at_connection(context.me()).1 as usize;
-        sources.iter().any(|feed| needs_pages(&feed))
-            || far_ends.iter().filter(needs_pages).any(|feed| are_all_ready || is_pressed(feed))
+        let is_urgent = |feeds: &[Feed], senders: usize| {
+            let are_in_step = are_in_step(context, feeds, senders);
+            feeds.iter().filter(needs_pages).any(|feed| are_in_step || !feed.is_streamed())
+        };
+        let (sources, far_ends) = self.feeds.split_at(context.neighbours().len());
+        let (_, sharers) = context.topology().place_at_connection(context.me());
+        !self.is_empty() && (is_urgent(sources, sources.len()) || is_urgent(far_ends, sharers as usize))
     }
 
     /// Whether some source's next span is for a sweep to which it will add.
     pub fn is_streamed(&self) -> bool {
-        let is_open = |feed: &Feed| {
-            feed.head.is_some_and(|(turn, _)| turn.sweep >= feed.until().max(feed.progress().1.until))
-        };
-        !self.is_empty() && self.feeds.iter().any(is_open)
+        !self.is_empty() && self.feeds.iter().any(Feed::is_streamed)
     }
 
     /// The spans of the sweeps before this come in order, and no source will add to them.
@@ -220,15 +228,17 @@ impl Inbox {
 
     /// The first turn to which the source that is furthest behind will add nothing, or any of that source's own. So one can always go on.
     ///
-    /// True if it is *streamed*: its own source will add to its sweep. Then it need only lie before `streamed_until`.
-    pub fn first_whole(&self, streamed_until: u32) -> Option<(Turn, bool)> {
+    /// True if it is *streamed*: its own source will add to its sweep. Then it must lie before `streamed_until`, and be [in step](are_in_step).
+    pub fn first_whole(&self, context: &Context, streamed_until: u32) -> Option<(Turn, bool)> {
         let last @ (until, served) =
             self.feeds.iter().take_while(|_| !self.is_empty()).map(Feed::progress).min()?;
+        let streamed_until =
+            if are_in_step(context, &self.feeds, self.feeds.len()) { streamed_until } else { 0 };
         let is_served =
             |turn: Turn| turn.sweep < until || (turn.sweep < served.until && turn.hosts_on < served.hosts);
         let whole = |feed: &Feed| {
-            let ((turn, _), own @ (until, served)) = (feed.head?, feed.progress());
-            match turn.sweep >= until.max(served.until) {
+            let ((turn, _), own) = (feed.head?, feed.progress());
+            match feed.is_streamed() {
                 true => (turn.sweep < streamed_until).then_some((turn, true)),
                 false => (own == last || is_served(turn)).then_some((turn, false)),
             }

@@ -36,6 +36,10 @@ const _: () =
 /// A shorter list would soon be moved.
 const FIRST_LISTED_ENTRIES: usize = 64;
 
+/// A table has left the cache once so many entries have gone to others. So many records show what is coming for it.
+const COOLING_ENTRIES: u64 = 64 << 10;
+const RECORDS_AHEAD: usize = 16;
+
 /// So many values of thin tiles make one piece. They are given by their places if those take under a bit for each value between.
 const THIN_PIECE_VALUES: usize = 4 << 10;
 const VALUES_A_PLACE: u64 = 128;
@@ -100,6 +104,8 @@ struct Open {
     counted: u64,
     /// How long its list may grow before it is [compacted](Open::compact), if memory is short.
     compact_at: usize,
+    /// How many entries the merger had added in all, when this one last got any.
+    last_used: u64,
 }
 
 /// What a merger works with.
@@ -297,6 +303,7 @@ impl Merger {
             entries: bucket.width,
             counted: 0,
             compact_at: usize::MAX,
+            last_used: 0,
         };
         self.open
             .insert(key_of(context, bucket), open)
@@ -380,6 +387,7 @@ impl Merger {
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
         if let Some(turn @ Turn { position, .. }) = inbox.first(local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
+            self.warm_up(context, tools, bucket, |most| inbox.count(turn, most));
             while effort < QUANTUM
                 && !tools.spill.is_busy()
                 && let Some(entries) = inbox.take(context, turn, QUANTUM)?
@@ -394,9 +402,12 @@ impl Merger {
         };
         let Delivery { bucket, header, data, bytes, room } =
             first.get_mut().pop_front().expect("no empty queue is kept");
+        let same = first.get().iter().take(RECORDS_AHEAD).filter(|it| it.bucket.position == bucket.position);
+        let coming = same.fold(data.len(), |bytes, it| bytes + it.data.len()) / size_of::<Entry>();
         if first.get().is_empty() {
             first.remove();
         }
+        self.warm_up(context, tools, bucket, |_| coming);
         let (mut run, mut decoded) = (std::mem::take(&mut self.decoded), std::mem::take(&mut self.entries));
         let entries = match header.form {
             Form::Raw => Entries::Raw(entries(&data)?),
@@ -429,6 +440,13 @@ impl Merger {
             Room::Share => {}
         }
         Ok(Some(effort))
+    }
+
+    /// See [`Accumulator::warm_up`].
+    fn warm_up(&self, context: &Context, tools: &Tools, bucket: Bucket, coming: impl FnOnce(usize) -> usize) {
+        let is_cold = |open: &&Open| tools.outbox.stats.entries_merged > open.last_used + COOLING_ENTRIES;
+        let open = self.open.get(&key_of(context, bucket)).filter(is_cold);
+        open.and_then(|open| open.table.as_ref()).inspect(|table| table.warm_up(coming));
     }
 
     fn add(
@@ -538,8 +556,10 @@ impl Merger {
             entries: 0,
             counted: 0,
             compact_at: FIRST_LISTED_ENTRIES,
+            last_used: 0,
         });
-        open.counted = open.counted.saturating_add(counted);
+        (open.counted, open.last_used) =
+            (open.counted.saturating_add(counted), tools.outbox.stats.entries_merged);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
         match (open.lists(entries.len())?, &mut open.packed, entries) {
             (_, Some(packed), Entries::Raw(entries)) => packed.add(entries)?,

@@ -49,7 +49,7 @@ fn entries(context: &Context) -> usize {
 pub(super) fn claim(context: &Context, (values, supply): (usize, Supply), past: Experience) -> Claim {
     let (all, fits) = (entries(context), Passes::one_pass);
     let is_long = values > Passes::most_passes(all);
-    let may_gain = || values > fits(all) || zoning::shape(context).is_some();
+    let may_gain = || values > fits(all) || zoning::pays_for_one_lot(context);
     match supply {
         _ if context.topology().hosts() == 1 => Claim::Whole,
         Supply::Arrays if values < all / SHORT_RATIO => Claim::Front,
@@ -62,9 +62,11 @@ pub(super) fn claim(context: &Context, (values, supply): (usize, Supply), past: 
 
 /// The part of a source that knows the plan and its input's size. It leaves the back if it will stream, and there is a use for that.
 pub(super) fn planned(context: &Context, passes: &Passes) -> Part {
-    let is_open = context.budget.band == context.sweeps() && context.link == Some(LinkSpeed::Fast);
-    let streams =
-        passes.written > Passes::most_passes(entries(context)) || (is_open && passes.exceeds_pool());
+    let (all, bands) = (entries(context), context.sweeps().div_ceil(context.budget.band) as usize);
+    let saves_passes = context.link == Some(LinkSpeed::Fast)
+        && !context.repeats_all_over()
+        && passes.written > bands * Passes::one_pass(all);
+    let streams = saves_passes || passes.written > Passes::most_passes(all);
     let holds_sums = streams && !passes.is_coarse() && context.may_hold_sums();
     if context.zones.is_some() || holds_sums { Part::Front } else { Part::Whole }
 }

@@ -21,6 +21,17 @@ type Unsent = (VecDeque<Span>, u32, Served);
 struct Queue {
     unsent: VecDeque<Unsent>,
     sent: VecDeque<Extent>,
+    /// How far the source had come with its last lot, if the reader may be letting that wait for those of others.
+    streamed: Option<(u32, Served)>,
+}
+
+impl Queue {
+    /// Puts an empty list behind a streamed lot, which tells its reader not to wait. Unlike the next lot, that needs no room in the window.
+    fn press(&mut self) -> bool {
+        let streamed = self.streamed.take().filter(|_| !self.sent.is_empty());
+        self.unsent.extend(streamed.map(|(until, served)| (VecDeque::new(), until, served)));
+        streamed.is_some()
+    }
 }
 
 /// By local rank and stage.
@@ -51,6 +62,15 @@ impl Lender {
     ) {
         let mut lot = Some((spans.into(), until, Served::default()));
         self.send(context, outbox, local_rank, Stage::ALL.map(|it| lot.take_if(|_| it == stage)));
+    }
+
+    /// The source lacks pages, so no lot may wait for those of others.
+    pub fn press(&mut self, context: &Context, outbox: &mut Outbox) {
+        for local_rank in 0..self.0.len() {
+            if self.0[local_rank].each_mut().map(Queue::press).contains(&true) {
+                self.send(context, outbox, local_rank, Default::default());
+            }
+        }
     }
 
     /// The reader in `local_rank` has read so many more spans for each stage. The `pool` gets their entries back, if it wants them.
@@ -87,6 +107,15 @@ impl Lender {
         let bytes = context.settings.job_config.handoff_bytes() / (stages * self.0.len());
         let window =
             if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
+        for (queue, lot) in self.0[local_rank].iter_mut().zip(&new) {
+            if let Some((spans, until, served)) = lot {
+                queue.press();
+                let is_open =
+                    |span: &Span| context.routes.tiling.sweep(span.position) >= served.until.max(*until);
+                queue.streamed =
+                    (*until < context.sweeps() && spans.iter().any(is_open)).then_some((*until, *served));
+            }
+        }
         loop {
             let mut message = None;
             for ((queue, new), stage) in self.0[local_rank].iter_mut().zip(&mut new).zip(Stage::ALL) {

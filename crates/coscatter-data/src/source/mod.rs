@@ -284,6 +284,9 @@ impl Source {
             // A link that has not been tried passes for fast, which must not make the whole input stream.
             let streams = if self.has_handed_over { outbox.link.is_fast } else { link_is_fast };
             (worked, staged) = self.stage((context, streams), (outbox, tally), accumulators)?;
+            if !worked {
+                self.lender.press(context, outbox);
+            }
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps()

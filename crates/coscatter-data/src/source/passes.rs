@@ -3,7 +3,7 @@
 //! A pass that fits the pool gives all of a rank's writes to a tile at once, so its host can merge them all. A pass
 //! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
 //! up its pages in lots as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
-//! A fast link gains nothing from merged entries, so there it streams whenever that takes fewer readings.
+//! A fast link gains nothing from merged entries unless cells repeat all over, so there it streams whenever that takes fewer readings.
 //! A slow one is idle until the first pass ends, so there that has a narrow window. Among many hosts, several passes share
 //! the sweeps of a lap, and each takes some hosts of a [`Rotation`].
 //!
@@ -197,7 +197,8 @@ impl Passes {
         let most = (MOST_POOLS * self.capacity) << u32::from(self.radix.is_coarse());
         let (is_long, is_once) = (self.written > most, self.supply == Supply::Once);
         let passes = self.left.div_ceil(self.capacity.max(1)).clamp(1, u32::MAX as usize) as u32;
-        let may_stream = !is_observed && (is_long || (!overlaps && passes > 1));
+        let may_stream =
+            !is_observed && (is_long || (!overlaps && passes > 1 && !context.repeats_all_over()));
         let may_rotate = overlaps
             && !(is_observed || is_long || context.is_gather || self.radix.is_coarse())
             && self.supply == Supply::Arrays

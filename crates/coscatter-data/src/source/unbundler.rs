@@ -41,8 +41,6 @@ struct Pages {
     /// The entries that have not been lent.
     held: usize,
     is_stalled: bool,
-    /// Whether the mergers have been told not to wait with the last lot.
-    has_pressed: bool,
 }
 
 #[derive(Default)]
@@ -81,14 +79,7 @@ impl Unbundler {
             (kept.claims[Part::Back as usize].clone(), context.neighbours().len()),
         );
         let radix = Radix::numbered(std::mem::take(&mut kept.unbundler_buffers), readers);
-        let pages = Pages {
-            radix,
-            pool,
-            lender: Lender::new(context),
-            held: 0,
-            is_stalled: false,
-            has_pressed: true,
-        };
+        let pages = Pages { radix, pool, lender: Lender::new(context), held: 0, is_stalled: false };
         self.phase = Phase::Open(Box::new(pages));
         true
     }
@@ -157,10 +148,8 @@ impl Unbundler {
             pages.lend((context, zones), outbox, is_last)?;
             worked = true;
         }
-        if pages.is_stalled && !std::mem::replace(&mut pages.has_pressed, true) {
-            for local_rank in 0..context.neighbours().len() {
-                pages.lender.lend_to((context, outbox), (local_rank, Stage::Unbundled), (Vec::new(), 0));
-            }
+        if pages.is_stalled {
+            pages.lender.press(context, outbox);
         }
         if is_last && let Phase::Open(pages) = std::mem::take(&mut self.phase) {
             self.phase = Phase::Ended(pages);
@@ -211,7 +200,7 @@ impl Pages {
     ) -> Result<(), Malformed> {
         let (tiling, until) = (&context.routes.tiling, if is_last { context.sweeps() } else { 0 });
         let mut lists = vec![Vec::new(); context.neighbours().len()];
-        (self.held, self.has_pressed) = (0, false);
+        self.held = 0;
         // A merger's tiles are numbered in the order of their positions.
         for span in tiles_of(zones, zones.own.start, self.radix.take(&mut self.pool, 0))? {
             let (merger, _) = tiling.place(span.position);

@@ -9,6 +9,13 @@ use crate::plan::ZoneShape;
 /// The pages that are not full take at most one part in so many of their half of the pool.
 const OPEN_PAGES_RATIO: usize = 8;
 
+/// An input that fits the pool makes one lot, with which each table is filled once. So one partition serves it for more tiles.
+pub(super) fn pays_for_one_lot(context: &Context) -> bool {
+    let partitions = context.settings.job_config.partition_bytes() / PARTITION_BYTES;
+    context.routes.tiling.tiles() > (3 * MOST_CACHED_BUFFERS).min(partitions / 8) as u64
+        && shape(context).is_some()
+}
+
 /// That of the zones, if the tiles are too many for one partition.
 pub(crate) fn shape(context: &Context) -> Option<ZoneShape> {
     let (tiling, job_config) = (&context.routes.tiling, &context.settings.job_config);

@@ -3,6 +3,7 @@
 use super::Job;
 use crate::agenda::Pid;
 use crate::disk::Health;
+use crate::net::Flaw;
 use anyhow::{Result, ensure};
 use coscatter_base::{BlockId, Round, Time};
 use coscatter_core::node::{Answer, Ticket};
@@ -26,7 +27,10 @@ impl Job {
     }
 
     fn sources(&self, pid: Pid, id: BlockId) -> Vec<Pid> {
-        let roster = self.processes[pid].roster.as_ref().filter(|_| self.net.cuts.is_empty());
+        let roster = self.processes[pid]
+            .roster
+            .as_ref()
+            .filter(|_| self.net.cuts.is_empty() && self.net.flaws.iter().all(Flaw::only_delays));
         let holders = roster.into_iter().flat_map(|it| it.topology().holders(id.owner));
         let can_give = |&holder: &Pid| {
             let disk = &self.processes[holder].disk;

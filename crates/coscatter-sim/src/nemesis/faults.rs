@@ -4,7 +4,7 @@ use super::{Kind, Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
 use crate::disk::{Fate, Health};
 use crate::job::{Job, Process};
-use crate::net::Cut;
+use crate::net::{Cut, Flaw};
 use crate::scenario::FaultMix;
 use coscatter_base::Rank;
 use std::time::Duration;
@@ -73,7 +73,20 @@ impl Nemesis {
                     self.spoil_disk(job, pid, if fails { Health::Failing } else { Health::Full }, about);
                 }
                 Kind::DiskFailure => return self.disk_failure(job, victims, lasts),
-                Kind::Cut | Kind::Partition => return self.cut(job, kind, victims, lasts),
+                Kind::Cut | Kind::Partition | Kind::Flaw | Kind::Choke => {
+                    return self.cut(job, kind, victims, lasts);
+                }
+                Kind::SlowLink | Kind::SlowCores => {
+                    let (machine, lag) = (job.net.ends[pid].machine, rng.pick(&[1, 2, 9]));
+                    let slowed = &mut job.net.machines[machine];
+                    if kind == Kind::SlowLink {
+                        slowed.link_lag = lag;
+                    } else {
+                        (slowed.core_lag, slowed.turn) =
+                            (lag, Some(job.scenario.hardware.turn * (1 + lag) / 2));
+                    }
+                    self.plan(job, lasts, Step::Recover(machine));
+                }
             }
         }
     }
@@ -124,9 +137,10 @@ impl Nemesis {
     fn cut(&mut self, job: &mut Job, kind: Kind, victims: &[Pid], lasts: Duration) {
         let (net, rng) = (&job.net, &mut job.agenda.rng);
         let mut near: Vec<usize> = victims.iter().map(|&pid| net.ends[pid].machine).collect();
-        near.truncate(if kind == Kind::Cut { 1 } else { usize::MAX });
+        let is_one_path = matches!(kind, Kind::Cut | Kind::Flaw);
+        near.truncate(if is_one_path { 1 } else { usize::MAX });
         let mut far: Vec<usize> = (0..net.machines.len()).filter(|machine| !near.contains(machine)).collect();
-        if kind == Kind::Cut {
+        if is_one_path {
             far.retain(|&machine| !net.machines[machine].residents.is_empty());
             // A detour needs a third host, and until the job has a roster there is none.
             let has_begun = job.processes.iter().all(|process| process.caller.has_joined);
@@ -137,8 +151,14 @@ impl Nemesis {
         }
         let sides = if rng.bool() { [near, far] } else { [far, near] };
         let cut = Cut { sides, one_way: rng.one_in(3), refuses: rng.one_in(6) };
-        job.say(1, || format!("nemesis: {cut:?}"));
-        job.net.cuts.push(cut.clone());
+        if matches!(kind, Kind::Flaw | Kind::Choke) {
+            let flaw = Flaw::any(rng, cut.clone());
+            job.say(1, || format!("nemesis: {flaw:?}"));
+            job.net.flaws.push(flaw);
+        } else {
+            job.say(1, || format!("nemesis: {cut:?}"));
+            job.net.cuts.push(cut.clone());
+        }
         self.plan(job, lasts, Step::Heal(cut));
     }
 }

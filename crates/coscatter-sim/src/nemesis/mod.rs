@@ -31,6 +31,12 @@ enum Kind {
     Damage,
     ShortPause,
     Cut,
+    /// A path loses many packets, or all long ones.
+    Flaw,
+    /// The same for all paths of some machines.
+    Choke,
+    SlowLink,
+    SlowCores,
     Crash,
     PowerLoss,
     LongPause,
@@ -48,10 +54,18 @@ enum Kind {
     DiskFailure,
 }
 
-const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
+const MILD: [Kind; 7] =
+    [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut, Kind::Flaw, Kind::SlowLink, Kind::SlowCores];
 const DOWN: [Kind; 4] = [Kind::Crash, Kind::Crash, Kind::PowerLoss, Kind::LongPause];
-const OTHER: [Kind; 6] =
-    [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::FullRestart, Kind::PowerLoss];
+const OTHER: [Kind; 7] = [
+    Kind::Crash,
+    Kind::Partition,
+    Kind::Usurp,
+    Kind::BadDisk,
+    Kind::FullRestart,
+    Kind::PowerLoss,
+    Kind::Choke,
+];
 
 #[derive(Debug)]
 enum Step {
@@ -70,6 +84,8 @@ enum Step {
     Crash(Pid),
     Resume(Pid),
     Heal(Cut),
+    /// This machine's link and cores are as quick as ever again.
+    Recover(usize),
     Mend(Pid),
     /// All but these ranks must have heard of a failure after this round that names one of them.
     ExpectBlame(Vec<Rank>, Round),
@@ -211,6 +227,10 @@ impl Nemesis {
             }
             Step::Resume(pid) => job.set_paused(pid, false),
             Step::Heal(cut) => job.net.heal(job.agenda.now, &cut),
+            Step::Recover(machine) => {
+                let machine = &mut job.net.machines[machine];
+                (machine.link_lag, machine.core_lag, machine.turn) = (0, 0, None);
+            }
             Step::Mend(pid) => mend(job, pid),
             Step::ExpectBlame(victims, after) => expect_blame(job, &victims, after)?,
             Step::ExpectNamed(chain, after) => chain.expect_named(job, after)?,
@@ -250,7 +270,10 @@ impl Nemesis {
         let mut lasts = match kind {
             Kind::Reset | Kind::Damage => Duration::ZERO,
             Kind::ShortPause => rng.up_to(timeout).max(timeout * rng.u32(..2) * 99 / 100),
-            Kind::LongPause | Kind::Cut | Kind::Partition => rng.up_to(3 * timeout),
+            Kind::LongPause | Kind::Cut | Kind::Partition | Kind::SlowLink | Kind::SlowCores => {
+                rng.up_to(3 * timeout)
+            }
+            Kind::Flaw | Kind::Choke => rng.up_to(3 * timeout + ms(15_000)),
             _ if rng.bool() => rng.up_to(2 * timeout),
             _ => rng.any_scale(ms(500)),
         };

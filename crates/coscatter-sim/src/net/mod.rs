@@ -81,12 +81,46 @@ pub struct Cut {
     pub refuses: bool,
 }
 
+/// Some of the packets that a [`Cut`] would stop are lost.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Flaw {
+    pub on: Cut,
+    pub loses: Losses,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Losses {
+    Percent(u32),
+    /// A black hole, as behind a port without jumbo frames.
+    LongerThan(usize),
+}
+
+impl Flaw {
+    /// The guarantees let any other count as a cut.
+    pub fn only_delays(&self) -> bool {
+        matches!(self.loses, Losses::Percent(..=15))
+    }
+
+    pub fn any(rng: &mut fastrand::Rng, on: Cut) -> Flaw {
+        let percent = rng.pick(&[5, 15, 30, 50]);
+        Flaw { on, loses: rng.pick(&[Losses::Percent(percent), Losses::LongerThan(1500)]) }
+    }
+}
+
+impl Cut {
+    fn parts(&self, from: usize, to: usize) -> bool {
+        let parts = |from, to| self.sides[0].contains(from) && self.sides[1].contains(to);
+        parts(&from, &to) || (!self.one_way && parts(&to, &from))
+    }
+}
+
 pub struct Net {
     hardware: Hardware,
     relay_bytes: usize,
     pub ends: Vec<End>,
     pub machines: Vec<Machine>,
     pub cuts: Vec<Cut>,
+    pub flaws: Vec<Flaw>,
     /// When TCP will have noticed that the last cut has healed.
     pub settled_at: Time,
     /// Pipes `2n` and `2n + 1` are the two ways of one connection.
@@ -124,6 +158,7 @@ impl Net {
             // Two are spare, for ranks that restart elsewhere.
             machines: vec![Machine::default(); scenario.places.iter().max().map_or(0, |last| last + 3)],
             cuts: Vec::new(),
+            flaws: Vec::new(),
             settled_at: Time::ZERO,
             pipes: Vec::new(),
             posts: Vec::new(),
@@ -195,12 +230,12 @@ impl Net {
 
     pub fn heal(&mut self, now: Time, cut: &Cut) {
         self.cuts.retain(|other| other != cut);
+        self.flaws.retain(|flaw| flaw.on != *cut);
         self.settled_at = now + pipe::UNACKNOWLEDGED;
     }
 
     fn cut(&self, from: usize, to: usize) -> Option<&Cut> {
-        let parts = |cut: &Cut, from, to| cut.sides[0].contains(from) && cut.sides[1].contains(to);
-        self.cuts.iter().find(|cut| parts(cut, &from, &to) || (!cut.one_way && parts(cut, &to, &from)))
+        self.cuts.iter().find(|cut| cut.parts(from, to))
     }
 
     fn passes(&self, from: usize, to: usize) -> bool {

@@ -1,7 +1,7 @@
 //! One way of a connection: in order, held up by cuts, and repeated ever more slowly, as TCP is.
 
 use super::link::State;
-use super::{Life, Machine, Net};
+use super::{Life, Losses, Machine, Net};
 use crate::agenda::{Agenda, Draw, Due, Pid, ms};
 use coscatter_base::Time;
 use coscatter_channel::Frame;
@@ -12,6 +12,7 @@ use std::time::Duration;
 const FIRST_REPEAT: Duration = ms(200);
 /// The most times in a row that a packet is lost by chance. That stalls its pipe for 3 s.
 const MOST_LOSSES: u32 = 4;
+const PACKET_BYTES: usize = 9000;
 /// The runtime's `TCP_USER_TIMEOUT`.
 pub(super) const UNACKNOWLEDGED: Duration = ms(5000);
 
@@ -21,6 +22,8 @@ pub(super) struct Pipe {
     /// What is on its way and when it arrives: frames, and last of all none, for the hang-up.
     flight: VecDeque<(Time, Option<Frame>)>,
     bytes: usize,
+    /// How many of the first of those bytes have got past a flaw.
+    passed_bytes: usize,
     cut_since: Option<Time>,
     /// Its receiver is paused, so nothing is on the agenda for it.
     parked: bool,
@@ -34,6 +37,7 @@ impl Net {
                 to,
                 flight: VecDeque::new(),
                 bytes: 0,
+                passed_bytes: 0,
                 cut_since: None,
                 parked: false,
             });
@@ -121,7 +125,9 @@ impl Net {
         let (from, to) = (*from, *to);
         if self.pipes[number].flight.is_empty() {
             return;
-        } else if !self.passes(self.ends[from].machine, self.ends[to].machine) {
+        } else if !self.passes(self.ends[from].machine, self.ends[to].machine)
+            || !self.pass_flaws(agenda, number)
+        {
             return self.stall(agenda, number);
         }
         self.pipes[number].cut_since = None;
@@ -138,20 +144,44 @@ impl Net {
             return;
         }
         let sender = self.ends[from].rank;
-        while let Some((_, frame)) = self.pipes[number].flight.pop_front_if(|(at, _)| *at <= now) {
+        let mut passed_bytes = std::mem::take(&mut self.pipes[number].passed_bytes);
+        let is_here = |(at, frame): &(Time, Option<Frame>), passed_bytes| {
+            *at <= now && frame.as_ref().map_or(0, Frame::bytes) <= passed_bytes
+        };
+        while let Some((_, frame)) = self.pipes[number].flight.pop_front_if(|it| is_here(it, passed_bytes)) {
             let Some(frame) = frame else {
                 self.pipes[number].flight.clear();
                 return self.lose(agenda, to, sender, false);
             };
             self.pipes[number].bytes -= frame.bytes();
+            passed_bytes -= frame.bytes();
             self.arrived.push((to, Event::Frame(sender, frame)));
         }
         if let Some(&(at, _)) = self.pipes[number].flight.front() {
-            agenda.at(at, Due::Pipe(number));
+            self.pipes[number].passed_bytes = if at <= now { passed_bytes } else { 0 };
+            agenda.at(at.max(now), Due::Pipe(number));
         }
         if self.ends[from].queued_bytes > 0 && self.is_held(number) {
             self.fill(agenda, number);
         }
+    }
+
+    /// Lets the next packet of what is due pass the flaws on its way, or all of it if there are none. False if it is lost.
+    fn pass_flaws(&mut self, agenda: &mut Agenda, number: usize) -> bool {
+        let pipe = &mut self.pipes[number];
+        let [from, to] = [pipe.from, pipe.to].map(|pid| self.ends[pid].machine);
+        let Some(flaw) = self.flaws.iter().find(|flaw| flaw.on.parts(from, to)) else {
+            pipe.passed_bytes = pipe.bytes;
+            return true;
+        };
+        let due = pipe.flight.iter().take_while(|(at, _)| *at <= agenda.now).flat_map(|(_, frame)| frame);
+        let bytes = due.map(Frame::bytes).sum::<usize>().saturating_sub(pipe.passed_bytes).min(PACKET_BYTES);
+        let is_lost = match flaw.loses {
+            Losses::Percent(percent) => agenda.rng.u32(..100) < percent,
+            Losses::LongerThan(most_bytes) => bytes > most_bytes,
+        };
+        pipe.passed_bytes += if is_lost { 0 } else { bytes };
+        !is_lost
     }
 
     fn stall(&mut self, agenda: &mut Agenda, number: usize) {

@@ -142,6 +142,15 @@ fn pairs_stay_whole_when_hot_cells_overflow_the_pool_and_stream() {
 }
 
 #[test]
+fn pairs_stay_whole_when_they_are_partitioned_twice() {
+    let cells = (0..300_001).map(|at| noise(at) % 7_000_001).collect();
+    let case = Case::<f64>::new(MinLoc, Layout::blocks(7_000_001, 6).with_components(2), cells);
+    let adjust = |it: &mut Config| (it.links, it.budget_bytes) = (Some(coscatter::LinkSpeed::Fast), 32 << 20);
+    let stats = job_with(&[2, 1, 3], adjust, |world| case.scatter(world));
+    assert_eq!(stats.iter().map(|it| it.entries_sorted).sum::<u64>(), 2 * 300_001, "{stats:?}");
+}
+
+#[test]
 fn pairs_stay_whole_in_a_sparse_array_whose_writes_are_sorted() {
     // Lone cells that repeat a few times, so many that their lists split. And clusters of tiles that share a bin of the sort.
     let cell = |at: u64| match noise(at) {

@@ -53,9 +53,9 @@ enum Message {
     /// All have, so the voters are needed no more.
     Leave,
     /// Up the tree: this rank is late to answer, so the voters should begin to ping it.
-    Doubt(Rank),
+    Doubt(Report),
     /// The same, to each voter.
-    Sound(Rank),
+    Sound(Report),
 }
 
 pub enum Output {
@@ -256,6 +256,9 @@ impl Coordinator {
             // Whoever heard the job close before its seal came ignores the recovery, which can then never end.
             (Message::Decided(commit_state), _) if self.sealed => self.hear_close(mail, commit_state),
             _ if self.sealed => {}
+            // A rank that can't carry bulk neither leads nor accuses, as if it were cut off. All of these are repeated.
+            (Message::Raft(_) | Message::Suspect(..) | Message::Inquire(..), _)
+                if mail.channels.has_failed_probation(mail.now, from) => {}
             (Message::Yes(round, balance), _) if is_child && round == self.commit_state.decided().next() => {
                 self.tally.children.insert(from);
                 self.tally.balance = self.tally.balance.wrapping_add(balance);
@@ -270,8 +273,8 @@ impl Coordinator {
                 self.report(mail, report)
             }
             (Message::Inquire(round, report), Some(_)) => self.inquire(mail, round, report),
-            (Message::Doubt(rank), _) => self.doubt(mail, rank),
-            (Message::Sound(rank), Some(_)) => self.sound(mail, rank),
+            (Message::Doubt(report), _) => self.doubt(mail, report),
+            (Message::Sound(report), Some(_)) => self.sound(mail, report),
             (Message::Confirm(round, rank), Some(_)) => self.count_confirmation(round, rank, from),
             (Message::Propose(round, outcome), Some(log)) => log.propose(round, outcome),
             (Message::Raft(message), Some(log)) => log.handle(from, message)?,
@@ -384,6 +387,7 @@ impl Coordinator {
             self.doubts.expect_answers(mail.now);
             self.watch_proxy(mail);
             self.watch_newcomers(mail);
+            self.doubt_the_choked(mail);
         }
         // While a rank is away or replaced, several timers run. One coarse one serves for them all.
         let troubled = !away.is_empty() || !self.replaced.is_empty() || self.inquiry.is_open();

@@ -10,11 +10,14 @@ use std::time::Duration;
 /// How long a retry stays open while a rank is known to be away, so that callers don't spin.
 const RETRY_GRACE: Duration = Duration::from_millis(250);
 const PING_GAP: Duration = Duration::from_millis(500);
+/// A rank that is choked itself doubts all its peers, and each doubt costs every voter a full packet.
+const MOST_CHOKED: usize = 4;
 
 pub(super) struct Doubts {
     /// When an answer may next be late.
     look_at: Option<Time>,
-    sent: Reported,
+    /// Those of choked ranks, and the others. Neither stands for the other.
+    sent: [Reported; 2],
     /// The ranks that this one watches beside their parents, and when they may next need a ping.
     watched: Vec<Rank>,
     ping_at: Option<Time>,
@@ -33,7 +36,7 @@ impl Doubts {
                 && !voters.contains(&it)
         });
         let ping_at = (!watched.is_empty()).then_some(mail.now + PING_GAP);
-        Doubts { look_at: None, sent: Reported::default(), watched, ping_at }
+        Doubts { look_at: None, sent: Default::default(), watched, ping_at }
     }
 
     /// Heartbeats have just been sent.
@@ -76,7 +79,7 @@ impl Coordinator {
                 };
                 let is_late = mail.now >= since + PING_WAIT;
                 if is_late {
-                    self.doubt(mail, rank);
+                    self.doubt(mail, Report { rank, symptom: Symptom::Silent });
                 }
                 let next = if is_late { mail.now + REPORT_GAP } else { since + PING_WAIT };
                 self.doubts.look_at = Some(self.doubts.look_at.map_or(next, |at| at.min(next)));
@@ -85,25 +88,43 @@ impl Coordinator {
         self.wake_at = self.wake_at.min(self.doubts.look_at.unwrap_or(Time::MAX));
     }
 
-    /// Sends a doubt on its way to the voters, round a parent that is late itself.
-    pub(super) fn doubt(&mut self, mail: &mut Mail, rank: Rank) {
+    /// Any rank doubts a peer with which long frames fail, since heartbeats and pings would not show that.
+    pub(super) fn doubt_the_choked(&mut self, mail: &mut Mail) {
+        for rank in Vec::from_iter(mail.channels.choked(mail.now).take(MOST_CHOKED)) {
+            self.doubt(mail, Report { rank, symptom: Symptom::Choked });
+        }
+    }
+
+    /// Sends a doubt on its way to the voters, round a parent that is late or choked itself.
+    pub(super) fn doubt(&mut self, mail: &mut Mail, report: Report) {
         let answers =
             |&it: &Rank| !self.is_away(mail, it) && !mail.channels.fails_to_answer(mail.now, it, PING_WAIT);
         // A second watcher must not depend on the same ancestors as the first.
-        let is_direct = self.keeps_log() || self.doubts.watched.contains(&rank);
-        let parent = self.parent.filter(|_| !is_direct).filter(answers);
-        if self.doubts.sent.admit(mail.now, Report { rank, symptom: Symptom::Silent }, parent.is_none()) {
+        let is_direct = self.keeps_log() || self.doubts.watched.contains(&report.rank);
+        let topology = self.roster.topology();
+        let is_choked = |&parent: &Rank| {
+            report.symptom == Symptom::Choked
+                && topology.members(topology.host(parent)).contains(&report.rank)
+        };
+        let parent = self.parent.filter(|it| !is_direct && !is_choked(it)).filter(answers);
+        if self.doubts.sent[usize::from(report.symptom > Symptom::Choked)].admit(
+            mail.now,
+            report,
+            parent.is_none(),
+        ) {
             match parent {
-                Some(parent) => _ = self.offer(mail, parent, &Message::Doubt(rank)),
-                None => self.tell_voters(mail, &Message::Sound(rank)),
+                Some(parent) => _ = self.offer(mail, parent, &Message::Doubt(report)),
+                None => self.tell_voters(mail, &Message::Sound(report)),
             }
         }
     }
 
     /// Pings a rank that is doubted, unless it owes this voter an answer already.
-    pub(super) fn sound(&self, mail: &mut Mail, rank: Rank) {
+    pub(super) fn sound(&self, mail: &mut Mail, Report { rank, symptom }: Report) {
         if rank.index() >= self.roster.member_infos().len() {
             return;
+        } else if symptom == Symptom::Choked {
+            return mail.channels.examine(mail.now, rank);
         }
         // Only a rank's parent doubts it, so once that is late to answer this voter too, its children are watched from here.
         let is_late = mail.channels.fails_to_answer(mail.now, rank, REPORT_GAP / 2);
@@ -118,7 +139,9 @@ impl Coordinator {
     /// Voters ping the ranks that have restarted, even under seal. If one hangs in its join, they have all seen its whole silence.
     pub(super) fn watch_newcomers(&self, mail: &mut Mail) {
         if self.epoch_config.epoch.has_voter(mail.me) {
-            self.replaced.keys().take(Fault::MAX_LISTED).for_each(|&rank| self.sound(mail, rank));
+            for &rank in self.replaced.keys().take(Fault::MAX_LISTED) {
+                self.sound(mail, Report { rank, symptom: Symptom::Silent });
+            }
         }
     }
 
@@ -181,6 +204,7 @@ impl Coordinator {
             let symptom = match mail.channels.health(mail.now, rank) {
                 Health::Gone if mail.channels.is_dead(rank) => Symptom::Dead,
                 Health::Gone => Symptom::Gone,
+                _ if mail.channels.fails_only_exam(mail.now, rank) => Symptom::Choked,
                 _ => Symptom::Silent,
             };
             self.report(mail, Report { rank, symptom });

@@ -361,6 +361,10 @@ impl Table for ExactSum {
         bytemuck::cast_slice_mut(self.planes.limbs())
     }
 
+    fn memory(&self) -> &[u64] {
+        if self.has_limbs() { self.planes.limb_words() } else { &[] }
+    }
+
     fn settle(&mut self, slot: usize) -> Result<(), NoMemory> {
         self.carry(slot)
     }

@@ -52,6 +52,10 @@ impl Planes {
         &mut self.memory.as_chunks_mut().0[..self.slots]
     }
 
+    pub fn limb_words(&self) -> &[u64] {
+        bytemuck::cast_slice(&self.memory[..2 * self.slots])
+    }
+
     pub fn is_open(&self) -> bool {
         self.is_open
     }

@@ -129,7 +129,7 @@ impl Aggregator {
                 Some(&inboxes[Stage::Gateway]).filter(|it| !it.is_empty() || self.held.bytes() > 0)?;
             let band_end = if context.is_planned { context.band_end(inbox.until()) } else { inbox.until() };
             let held = self.held.first(inbox.until()).map(|turn| (turn, false));
-            Some((inbox.first_whole(band_end).into_iter().chain(held).min()?, Stage::Gateway))
+            Some((inbox.first_whole(context, band_end).into_iter().chain(held).min()?, Stage::Gateway))
         };
         let bundles = || inboxes[Stage::Bundles].first(u32::MAX).map(|turn| ((turn, true), Stage::Bundles));
         relayed.map(|turn| ((turn, false), Stage::Relay)).or_else(tiles).or_else(bundles)
@@ -157,6 +157,7 @@ impl Aggregator {
             job = new_job(context, outbox, inboxes, ((rival, true), stage))?;
         }
         if let Some(Sums { table, added }) = self.held.take(job.from.1, accumulators) {
+            table.warm_up(|most| inboxes[stage].count(job.from.1, most));
             (job.table, job.added) = (Some(table), added);
         }
         if job.is_held || job.table.is_some() {
@@ -180,7 +181,7 @@ fn new_job(
         too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
     };
     let is_raw = stage == Stage::Bundles
-        || (outbox.pace() == Pace::Raw && is_light())
+        || (outbox.pace() == Pace::Raw && !context.repeats_all_over() && is_light())
         || bucket.is_thin()
         || inboxes[stage].count(turn, fewest) < fewest;
     let header =

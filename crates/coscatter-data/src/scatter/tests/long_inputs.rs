@@ -46,12 +46,20 @@ fn a_rank_with_few_writes_holds_the_sums_of_those_with_many() {
 fn on_a_fast_link_sums_are_held_only_if_the_plan_has_found_that_cells_repeat() {
     let [repeating, distinct] = [3 * 24_000, 6 * 200_000].map(|entries| {
         let job =
-            Job { ranks: 2, host: |rank| rank, writes: |_| 200_000, cells: 3000, link: Link::Fast, ..LONG };
+            Job { ranks: 2, host: |rank| rank, writes: |_| 300_000, cells: 3000, link: Link::Fast, ..LONG };
         let mut running = job.start();
         running.plan.entries = entries;
         sent(&running.finish().0)
     });
     assert!(repeating <= 2 * 3000 && distinct > 3 * repeating, "{repeating} and {distinct} entries");
+}
+
+#[test]
+fn a_few_pools_of_writes_that_repeat_all_over_are_combined_in_passes_even_on_a_fast_link() {
+    let mut running = Job { writes: |_| 120_000, cells: 60_000, link: Link::Fast, ..LONG }.start();
+    running.plan.entries = 3 * 60_000;
+    let stats = running.finish().0;
+    assert!(stats.iter().all(|it| it.entries_streamed == 0) && sent(&stats) <= 3 * 40_000 * 2, "{stats:?}");
 }
 
 #[test]
@@ -83,10 +91,12 @@ fn any_long_input_ends_with_the_right_answer_whatever_part_of_its_sums_fits() {
             seed,
             ..LONG
         };
-        match pick(7, 3) {
-            0 => start_once(job, |_| {}).finish(),
-            1 => start(job, |count| count, |_| {}).finish(),
-            _ => job.start().finish(),
+        let mut running = match pick(7, 3) {
+            0 => start_once(job, |_| {}),
+            1 => start(job, |count| count, |_| {}),
+            _ => job.start(),
         };
+        running.members.iter_mut().for_each(|member| member.workspace.spill.has_disk = true);
+        running.finish();
     }
 }

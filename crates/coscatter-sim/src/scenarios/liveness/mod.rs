@@ -3,6 +3,7 @@
 mod absences;
 mod cuts;
 mod deep_tree;
+mod flaws;
 mod full_links;
 mod long_fetches;
 mod lulls;

@@ -1,5 +1,6 @@
 //! Moves that overlap each other or the loss of a host, among four hosts of two ranks. Hosts 0 and 2 have three of five voters.
 
+mod choked;
 mod losses;
 mod unleased;
 

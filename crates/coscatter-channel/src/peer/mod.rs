@@ -1,14 +1,17 @@
 //! One end of the channel to one incarnation of one rank.
-//!
-//! Nothing is sent again on a timer, which would make a full link fuller. A stalled sender sends a
-//! probe instead. It travels behind all earlier frames, so what its echo does not acknowledge is lost.
+
+mod probes;
+
+pub(super) use probes::{Echo, Marks};
 
 use super::backlog::{Backlog, Timing};
 use super::frame::{Kind, Way};
+use super::probation::{Owed, Probation};
+use super::race::{Comeback, Race};
 use super::timeouts::Timeouts;
+use super::window::PACKET_BYTES;
 use bytes::Bytes;
 use coscatter_base::{Incarnation, Rank, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -42,15 +45,6 @@ pub enum Health {
     Silent,
     /// Nobody listens at its address, and no detour finds it.
     Gone,
-}
-
-/// A probe's payload, which its echo brings back.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Marks {
-    /// For each lane, the number of the first frame that was sent after the probe.
-    sent: [u32; 2],
-    rewinds: u32,
-    sent_at: Time,
 }
 
 pub(super) struct Unacked {
@@ -113,13 +107,18 @@ pub(super) struct Peer {
     pub is_dead: bool,
     /// When the peer was last known to be there, however slow its way: by an answer on another, or by its vote.
     seen_at: Option<Time>,
-    /// When an echo last came by another way for the first time since `quiet_since`.
-    bypassed_at: Option<Time>,
+    pub probation: Probation,
+    pub race: Race,
+    comeback: Comeback,
+    /// The most that long frames on their way have ever come to.
+    most_bytes: usize,
     /// A link on the way has broken, and no probe has been echoed since.
     shaken: bool,
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
     relay_lost: bool,
+    /// When the last probe and the last trial were sent.
     probed_at: Option<Time>,
+    tried_at: Time,
     /// The probes since the last echo that counted, and how many of them also looked for a detour.
     pub probes: u32,
     pub searches: u32,
@@ -143,10 +142,14 @@ impl Peer {
             refused_since: None,
             is_dead: false,
             seen_at: None,
-            bypassed_at: None,
+            probation: Probation::default(),
+            race: Race::default(),
+            comeback: Comeback::default(),
+            most_bytes: 0,
             shaken: false,
             relay_lost: false,
             probed_at: None,
+            tried_at: Time::ZERO,
             probes: 0,
             searches: 0,
             lead: None,
@@ -160,7 +163,9 @@ impl Peer {
 
     /// Whether the passing of time alone can make anything due. Among many hosts, few peers have any.
     pub fn has_timers(&self) -> bool {
-        self.is_waiting() || self.ack_at.or(self.quiet_since).or(self.refused_since).is_some()
+        let timers =
+            [self.ack_at, self.quiet_since, self.refused_since, self.race.trial_at, self.probation.began()];
+        self.is_waiting() || timers.iter().any(Option::is_some)
     }
 
     fn expect_answer(&mut self, from: Time) {
@@ -168,9 +173,13 @@ impl Peer {
     }
 
     /// Our frames have been shown to arrive, so the wait for the others begins afresh.
-    fn restart_wait(&mut self, now: Time) {
+    fn restart_wait(&mut self, now: Time, timeouts: &Timeouts) {
         let due = self.streams.iter().filter_map(|stream| stream.due_at(now));
         self.quiet_since = due.chain(self.shaken.then_some(now)).min();
+        // A way that keeps losing packets, or long frames, is still being raced.
+        if self.probation.began().is_none() && !self.is_lossy(now, timeouts) {
+            self.race.call_off();
+        }
     }
 
     /// Keeps a frame until it is acknowledged, and gives its number.
@@ -182,18 +191,22 @@ impl Peer {
         stream.moved_at = if stream.unacked.is_empty() { due_at } else { stream.moved_at.min(due_at) };
         stream.unacked_bytes += frame.payload.len();
         stream.unacked.push_back(frame);
+        self.most_bytes = self.most_bytes.max(self.long_bytes(usize::MAX));
         number
     }
 
-    /// Takes in the acknowledgements of a frame that came by `way`, and gives the paced bytes that they free.
-    pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], timeouts: &mut Timeouts) -> usize {
-        let (mut freed, mut moved) = (0, false);
+    /// Takes in the acknowledgements of a frame, and gives the paced bytes that they free.
+    ///
+    /// A wait for them `is_excused` by an absence at either end, which no other way would avoid.
+    pub fn acknowledge(&mut self, now: Time, acks: [u32; 2], is_excused: bool, timeouts: &Timeouts) -> usize {
+        let (mut freed, mut moved, mut bytes) = (0, false, 0);
         (self.refused_since, self.heard_at) = (None, now);
         for (stream, ack) in self.streams.iter_mut().zip(acks) {
             let count = ack.wrapping_sub(stream.acked) as usize;
             if (1..=stream.unacked.len()).contains(&count) {
                 for frame in stream.unacked.drain(..count) {
                     freed += frame.paced;
+                    bytes += frame.payload.len();
                     stream.unacked_bytes -= frame.payload.len();
                 }
                 // A hedged frame may have arrived by any way, so it says nothing for the present one.
@@ -205,22 +218,27 @@ impl Peer {
                 stream.hedged = stream.hedged.saturating_sub(count);
             }
         }
+        if freed > 0 || bytes > PACKET_BYTES || self.long_bytes(usize::MAX) == 0 {
+            self.probation.settle(Owed::Ours);
+        }
         if moved {
-            // As in Karn's rule, a wait that took a repair to end is no measure of the load.
-            if way == self.way && !self.shaken {
-                timeouts.note_wait(now, self.quiet_for(now));
+            if !is_excused {
+                self.race.note_spell(now, self.quiet_for(now), timeouts.detour);
             }
-            self.restart_wait(now);
+            self.restart_wait(now, timeouts);
         }
         self.quiet_since = self.quiet_since.filter(|_| self.is_waiting());
         freed
     }
 
     /// Whether this is the next frame of its lane. Duplicates, and frames after a gap, are not.
-    pub fn accept(&mut self, lane: Lane, number: u32) -> bool {
+    pub fn accept(&mut self, lane: Lane, number: u32, bytes: usize) -> bool {
         let stream = &mut self.streams[lane as usize];
         let next = number == stream.expected;
         stream.expected = stream.expected.wrapping_add(next.into());
+        if next && (lane == Lane::Bulk || bytes > PACKET_BYTES) {
+            self.probation.settle(Owed::Theirs);
+        }
         next
     }
 
@@ -249,97 +267,9 @@ impl Peer {
         }
     }
 
-    /// When the next probe is due.
-    pub fn probe_at(&self, timeouts: &Timeouts) -> Option<Time> {
-        let stalled = self.streams.iter().filter(|stream| !stream.unacked.is_empty());
-        // Behind a queue, probes from all senders would only lengthen it.
-        let stall = (2 * self.backlog.took).clamp(timeouts.stall, timeouts.detour);
-        let wanted = stalled.map(|stream| stream.moved_at + stall).min();
-        let wanted = if self.shaken { Some(Time::ZERO) } else { wanted };
-        let hurry = self.shaken && self.probes < 4;
-        // Probes are traffic too, and a link that is merely full must be left to drain.
-        let usual_gap = (timeouts.probe * (self.probes / 3).clamp(1, 4)).max(timeouts.stall / 2);
-        let gap = if hurry { timeouts.probe / 4 } else { usual_gap };
-        wanted.map(|at| self.probed_at.map_or(at, |last| at.max(last + gap)))
-    }
-
-    pub fn probe(&mut self, now: Time) -> Marks {
-        self.probed_at = Some(now);
-        self.probes = self.probes.saturating_add(1);
-        self.marks(now)
-    }
-
-    pub fn marks(&self, now: Time) -> Marks {
-        Marks {
-            sent: [0, 1].map(|lane| self.streams[lane].next_number()),
-            rewinds: self.rewinds,
-            sent_at: now,
-        }
-    }
-
     /// How long the present way has owed a sign that our frames arrive.
     pub fn quiet_for(&self, now: Time) -> Duration {
         self.quiet_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
-    }
-
-    /// Whether the present way is known to be closed.
-    fn is_barred(&self) -> bool {
-        self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
-    }
-
-    /// Whether the present way has been quiet for so long that others should be tried.
-    pub fn wants_detour(&self, now: Time, timeouts: &Timeouts) -> bool {
-        self.is_barred() || self.quiet_since.is_some_and(|since| now >= since + timeouts.detour)
-    }
-
-    /// Whether to leave the present way for the one by which these `marks` have come back.
-    ///
-    /// The first such echo shows only that the peer is running: it may have just woken, with our frames still unread.
-    fn should_leave(&mut self, now: Time, marks: &Marks, timeouts: &Timeouts) -> bool {
-        // The echo of a search in an earlier stall must not start the clock for this one.
-        if Some(marks.sent_at) < self.quiet_since {
-            return self.is_barred();
-        }
-        let grace = timeouts.grace(now, self.way, now.saturating_sub(marks.sent_at));
-        self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) > self.quiet_since).or(Some(now));
-        self.is_barred()
-            || (self.wants_detour(now, timeouts) && self.bypassed_at.is_some_and(|at| now > at + grace))
-    }
-
-    /// The part of all third hosts that should have been tried by now, if none has answered.
-    ///
-    /// Most stalls end before a third of the silence. The last host is tried at two thirds, so that its echo comes in time.
-    pub fn part_to_search(&self, now: Time, timeouts: &Timeouts) -> f64 {
-        let unanswered = self.unanswered_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
-        let thirds = 3.0 * unanswered.div_duration_f64(timeouts.silence);
-        if thirds < 3.0 { (thirds - 1.0).clamp(0.0, 1.0) } else { 0.0 }
-    }
-
-    /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.
-    pub fn wants_straight(&self, now: Time, timeouts: &Timeouts) -> bool {
-        self.relay_lost || self.is_half_silent(now, timeouts)
-    }
-
-    /// Takes in an echo that came by `way`, and says which lanes must be sent again.
-    pub fn echoed(&mut self, now: Time, way: Way, marks: &Marks, timeouts: &Timeouts) -> [bool; 2] {
-        let rewind = if way == self.way {
-            let behind = |lane: usize| (marks.sent[lane].wrapping_sub(self.streams[lane].acked) as i32) > 0;
-            // After a rewind, an older probe no longer travels behind everything.
-            if marks.rewinds != self.rewinds {
-                return [false; 2];
-            }
-            [behind(0), behind(1)]
-        } else if way == Way::Usual || self.should_leave(now, marks, timeouts) {
-            self.way = way;
-            [true; 2]
-        } else {
-            self.seen_at = Some(now);
-            return [false; 2];
-        };
-        self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
-        (self.shaken, self.relay_lost, self.probes, self.searches) = (false, false, 0, 0);
-        self.restart_wait(now);
-        rewind
     }
 
     pub fn health(&self, now: Time, timeouts: &Timeouts) -> Health {
@@ -350,6 +280,7 @@ impl Peer {
         } else if self.silent_at(timeouts).is_some_and(|at| now >= at) {
             Health::Silent
         } else if lasted(self.quiet_since, timeouts.probe)
+            || self.probation.has_lasted(now, timeouts.detour)
             || (!self.way.is_detour() && self.refused_since.is_some())
         {
             Health::Slow
@@ -359,24 +290,35 @@ impl Peer {
     }
 
     /// Since when there has been no sign of the peer by any way, if one is due.
-    pub fn unanswered_since(&self) -> Option<Time> {
+    fn unheard_since(&self) -> Option<Time> {
         self.quiet_since.map(|since| since.max(self.seen_at.unwrap_or(since)))
+    }
+
+    /// The same, but once a trial is overdue, short frames are no sign.
+    pub fn unanswered_since(&self, now: Time, timeouts: &Timeouts) -> Option<Time> {
+        let overdue = self.probation.since().filter(|_| self.probation.has_lasted(now, timeouts.detour));
+        self.unheard_since().into_iter().chain(overdue).min()
     }
 
     /// When the peer will count as silent, if it stays as it is.
     pub fn silent_at(&self, timeouts: &Timeouts) -> Option<Time> {
-        self.unanswered_since().map(|since| since.saturating_add(timeouts.silence))
+        self.unanswered_since(Time::MAX, timeouts).map(|since| since.saturating_add(timeouts.silence))
+    }
+
+    /// Whether it counts as silent for want of a trial.
+    pub fn has_failed_probation(&self, now: Time, timeouts: &Timeouts) -> bool {
+        self.probation.since().is_some_and(|since| now >= since.saturating_add(timeouts.silence))
+    }
+
+    /// Whether nothing but an exam speaks against it.
+    pub fn fails_only_exam(&self, now: Time, timeouts: &Timeouts) -> bool {
+        self.probation.is_in_exam() && !self.probation.has_witnessed(now, timeouts.silence)
     }
 
     /// Whether it refuses to be dialled, or has owed an answer for `wait`.
-    pub fn fails_to_answer(&self, now: Time, wait: Duration) -> bool {
+    pub fn fails_to_answer(&self, now: Time, wait: Duration, timeouts: &Timeouts) -> bool {
         (self.refused_since.is_some() && !self.way.is_detour())
-            || self.unanswered_since().is_some_and(|since| now >= since + wait)
-    }
-
-    /// Whether it has been quiet for half of the time that makes it silent.
-    fn is_half_silent(&self, now: Time, timeouts: &Timeouts) -> bool {
-        self.quiet_since.is_some_and(|since| now >= since + timeouts.silence / 2)
+            || self.unanswered_since(now, timeouts).is_some_and(|since| now >= since + wait)
     }
 
     /// When the peer will count as gone, if it stays as it is.
@@ -389,12 +331,14 @@ impl Peer {
         for since in [&mut self.quiet_since, &mut self.refused_since].into_iter().flatten() {
             *since = (*since + absence).min(now.max(*since));
         }
+        self.probation.put_off(|debt| now.min(debt.since + absence));
     }
 
     /// Counts silence from `earliest` at most, and asks the peer again at once if that changes anything.
     ///
     /// Its way still counts as quiet: rounds that commit without this channel must not put off its detour.
     pub fn reprieve(&mut self, earliest: Time) {
+        self.probation.put_off(|_| earliest);
         if self.quiet_since.is_some_and(|since| since < earliest) && self.seen_at < Some(earliest) {
             (self.seen_at, self.probed_at) = (Some(earliest), None);
         }
@@ -403,6 +347,7 @@ impl Peer {
     /// Its host's link holds frames for so long, so its silence begins that much later.
     pub fn allow_for(&mut self, now: Time, wait: Duration) {
         self.seen_at = self.seen_at.max(self.quiet_since.map(|since| now.min(since + wait)));
+        self.probation.allow_for(now, wait);
     }
 
     pub fn paced_bytes(&self) -> usize {
@@ -410,6 +355,3 @@ impl Peer {
         sent.sum::<usize>() + self.backlog.held_bytes()
     }
 }
-
-#[cfg(test)]
-coscatter_pins::pin!(channel: Marks, super::Topic);
