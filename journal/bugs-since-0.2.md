@@ -201,6 +201,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A rank under `perf record` did not meet the others](bug-profiled-rank-never-meets.md)
 - [`wants_checkpoint` gave the last answer again after `outcome`](bug-question-answered-twice.md)
 - [A spare took a rank back from a successor that was alive](bug-rank-taken-back-from-its-successor.md)
+- [A stale call for heirs took back a rank that the job had released](bug-stale-call-for-heirs.md)
 - [Ranks of one program had different names, and waited out the join](bug-ranks-that-never-meet.md)
 - [Recordings could be changed by other users](bug-recordings-follow-the-umask.md)
 - [Open: a host whose link has recovered is spared for several more steps](bug-recovered-link-stays-spared.md)

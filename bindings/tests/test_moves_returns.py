@@ -269,3 +269,16 @@ def test_a_host_that_returns_to_a_job_without_a_leader_ousts_no_running_rank(job
     job.boot(1)
     job.goes_on(lambda hosts: hosts.count("m2") == 2)
     job.finish()
+
+
+def test_empty_seed_hosts_that_meet_before_they_hear_of_the_job_take_all_their_ranks_back(job, launch):
+    replace_hosts(job, launch, 3)
+    reinstall(job)
+    for name in SPARES:
+        job.signal(name, signal.SIGSTOP)
+    launch(*FIRST)
+    job.hear("m0", "for any machine that had taken over ranks")
+    for name in SPARES:
+        job.signal(name, signal.SIGCONT)
+    job.goes_on(lambda hosts: sorted(set(hosts)) == FIRST)
+    job.finish()

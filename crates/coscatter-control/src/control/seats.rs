@@ -74,6 +74,13 @@ impl Control {
     pub(super) fn seat_post(&mut self, mail: &Mail, is_settled: impl Fn(BlockId) -> bool) {
         let now = mail.now;
         let Some(post) = self.directory.seat_post.take() else { return };
+        // A roll call that wanted heirs knew nothing of this member. The heirs are running, and one that was called now would
+        // take back the very rank that its job has released. If that job ends, the next roll call wants them again.
+        if matches!(*post, SeatPost::Answer(..))
+            && !std::mem::take(&mut self.vacancies.heirs.wanted).is_empty()
+        {
+            self.directory.reopen();
+        }
         match *post {
             SeatPost::Ask(claim, store) => {
                 if self.coordinator.is_none() || self.directory.may_ask(now, &claim, store) {

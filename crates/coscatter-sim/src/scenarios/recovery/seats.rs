@@ -2,7 +2,8 @@
 
 use super::backups::join_all;
 use super::*;
-use coscatter_base::Permit;
+use coscatter_base::{MemberInfo, Permit};
+use coscatter_control::{Duty, Leaseholder, Offer, Process, Purpose};
 
 fn set_seeds(trial: &mut Trial, seeds: &[usize]) {
     trial.job.scenario = Scenario { seeds: seeds.to_vec(), ..Scenario::clone(&trial.job.scenario) }.into();
@@ -245,4 +246,50 @@ fn a_pause_of_most_voters_within_the_timeout_lets_no_new_history_begin() {
         assert!(newcomers.iter().all(|&pid| trial.job.processes[pid].roster.is_none()), "{awake}");
         assert_eq!(trial.stop_of(awake), None);
     }
+}
+
+/// The newcomers meet before they hear of the job, find no history, and so want the stores of all ranks.
+#[test]
+fn no_launcher_is_called_to_take_back_a_rank_that_the_running_job_has_released() {
+    let mut trial = job(&[0, 1, 2], 0);
+    let stores = trial.power_off();
+    set_seeds(&mut trial, &[3]);
+    let members = trial.start_all_on(&stores);
+    let name_reserves = |job: &mut Job| {
+        let nodes = job.processes.iter_mut().flat_map(|it| &mut it.node);
+        nodes.for_each(|it| it.set_contacts(vec![crate::net::seed_address(0)]))
+    };
+    name_reserves(&mut trial.job);
+    join_all(&mut trial);
+    name_reserves(&mut trial.job);
+    trial.pass(ms(2000));
+    let roster = trial.job.processes[members[0]].roster.clone().unwrap();
+    members.iter().for_each(|&pid| trial.job.set_paused(pid, true));
+    trial.job.permit = Some(Permit::Lacking);
+    let newcomers = [0, 1, 2].map(|rank| trial.start_afresh(rank, 3));
+    for pid in newcomers {
+        trial.job.processes[pid].node.as_mut().unwrap().await_heirs(ms(60_000));
+    }
+    trial.pass(ms(300));
+    // What the launcher of a member that has stopped does, once it has asked the seed, which the new rank 0 has.
+    let duty = |trial: &mut Trial, member: &MemberInfo| {
+        let mut launcher = Leaseholder::new(Offer::new(1, 1, Purpose::TakeBack), "spare".into());
+        launcher.note_stopped(Process::Member(member.rank, member.incarnation));
+        let (now, reply) = (trial.now(), trial.job.offer(0, crate::net::seed_address(3), launcher.offer())?);
+        launcher.hear(now, now, &reply);
+        launcher.poll(now)
+    };
+    assert_eq!(duty(&mut trial, &roster.member_infos()[0]), Some(Duty::TakeBack(Rank(0))));
+    members.iter().for_each(|&pid| trial.job.set_paused(pid, false));
+    let end = trial.now() + ms(30_000);
+    while !newcomers.iter().all(|&pid| trial.job.processes[pid].roster.is_some()) {
+        assert!(trial.now() < end, "the newcomers have not all joined");
+        trial.pass(ms(20));
+        for (&pid, member) in members.iter().zip(roster.member_infos()) {
+            if trial.stop_of(pid).is_some() {
+                assert_ne!(duty(&mut trial, member), Some(Duty::TakeBack(member.rank)));
+            }
+        }
+    }
+    check_succession(&mut trial);
 }
