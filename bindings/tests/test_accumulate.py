@@ -9,11 +9,11 @@ from tools import PROGRAMS, build, launch, run
 
 
 def test_c():
-    assert launch(3, build("cc", PROGRAMS / "accumulate.c")).count("passed") == 3
+    assert launch(3, build("cc", PROGRAMS / "accumulate.c", options=("-fopenmp",))).count("passed") == 3
 
 
 def test_fortran():
-    assert launch(3, build("gfortran", PROGRAMS / "accumulate.f90")).count("passed") == 3
+    assert launch(3, build("gfortran", PROGRAMS / "accumulate.f90", options=("-fopenmp",))).count("passed") == 3
 
 
 def test_python():

@@ -28,8 +28,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
-// A scatter whose writes are being added, by one thread at a time. It is released by coscatter_accumulate_finish
-// or coscatter_accumulate_refuse, and in no other way.
+// A scatter whose writes are being added, by any number of threads at once. When all adds have returned, it is released
+// by coscatter_accumulate_finish or coscatter_accumulate_refuse, and in no other way.
 typedef struct coscatter_accumulation coscatter_accumulation;
 
 // Takes the writes of a callback. It is valid until that call of the callback returns, for one thread at a time.
@@ -446,7 +446,7 @@ coscatter_status coscatter_accumulate(const struct coscatter_world *world,
 // Adds some writes, from arrays like those of coscatter_scatter, which are not needed afterwards.
 // Once the budget is full it waits for the round, and so
 // for the other ranks to add or to finish. Bad arguments fail the round. After an error, any later call gives the same.
-coscatter_status coscatter_accumulate_add(struct coscatter_accumulation *writes,
+coscatter_status coscatter_accumulate_add(const struct coscatter_accumulation *writes,
                                           struct coscatter_array cells,
                                           struct coscatter_array values);
 

@@ -14,8 +14,8 @@ use coscatter::{Accumulation, Element, Index, Item, Layout, Op, World, with_elem
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
-/// A scatter whose writes are being added, by one thread at a time. It is released by coscatter_accumulate_finish
-/// or coscatter_accumulate_refuse, and in no other way.
+/// A scatter whose writes are being added, by any number of threads at once. When all adds have returned, it is released
+/// by coscatter_accumulate_finish or coscatter_accumulate_refuse, and in no other way.
 pub struct AccumulationHandle(Box<dyn AnyAccumulation>, Item);
 
 /// Collective: opens a scatter that takes its writes, with values of `type`, in any number of parts, each of them once.
@@ -52,7 +52,7 @@ pub unsafe extern "C" fn coscatter_accumulate(
 /// for the other ranks to add or to finish. Bad arguments fail the round. After an error, any later call gives the same.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_accumulate_add(
-    writes: Option<&mut AccumulationHandle>,
+    writes: Option<&AccumulationHandle>,
     cells: Array,
     values: Array,
 ) -> Code {
@@ -105,7 +105,7 @@ unsafe fn open<T: Element>(
 /// # Safety
 /// The arrays are valid, and hold `I`s and `T`s.
 unsafe fn add<I: Index, T: Element>(
-    writes: &mut Accumulation<T>,
+    writes: &Accumulation<T>,
     cells: Array,
     values: Array,
 ) -> Checked<coscatter::Result<()>> {
@@ -113,24 +113,23 @@ unsafe fn add<I: Index, T: Element>(
     Ok(unsafe { writes.add::<I>(slice(cells, "cells")?, slice(values, "values")?) })
 }
 
-trait AnyAccumulation: Send {
+trait AnyAccumulation: Send + Sync {
     /// # Safety
     /// The arrays are valid, and it holds such `item`s.
-    unsafe fn add(&mut self, item: Item, cells: Array, values: Array) -> coscatter::Result<()>;
-    fn refuse(&mut self, why: &str) -> coscatter::Error;
+    unsafe fn add(&self, item: Item, cells: Array, values: Array) -> coscatter::Result<()>;
+    fn refuse(&self, why: &str) -> coscatter::Error;
     fn finish(self: Box<Self>) -> coscatter::Result<Box<ResultHandle>>;
 }
 
 impl<T: Element> AnyAccumulation for (Accumulation<T>, Output<T>) {
-    unsafe fn add(&mut self, item: Item, cells: Array, values: Array) -> coscatter::Result<()> {
+    unsafe fn add(&self, item: Item, cells: Array, values: Array) -> coscatter::Result<()> {
         // SAFETY: the caller's.
-        let mut checked = || unsafe {
-            with_index!(cells.r#type, add::<_, T>(&mut self.0, cells, numbers_of(values, item)?))
-        };
+        let checked =
+            || unsafe { with_index!(cells.r#type, add::<_, T>(&self.0, cells, numbers_of(values, item)?)) };
         checked().unwrap_or_else(|why| Err(self.refuse(&why)))
     }
 
-    fn refuse(&mut self, why: &str) -> coscatter::Error {
+    fn refuse(&self, why: &str) -> coscatter::Error {
         self.0.refuse(why)
     }
 

@@ -11,6 +11,8 @@ pub(crate) struct Output<T>(Option<(NonNull<[T]>, Guarded)>);
 
 // SAFETY: it stands for an exclusive slice.
 unsafe impl<T: Send> Send for Output<T> {}
+// SAFETY: a shared one gives access to nothing.
+unsafe impl<T> Sync for Output<T> {}
 
 impl<T: Element> Output<T> {
     pub const NONE: Self = Output(None);

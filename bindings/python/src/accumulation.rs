@@ -52,7 +52,7 @@ impl<T: Value> Open for Typed<T> {
     fn add(&mut self, cells: Argument, values: Argument) -> PyResult<PyResult<()>> {
         let writes = Writes::new(("accumulate", &self.layout, self.item), cells, values)?;
         Ok(waiting::blocking(cells.py(), || {
-            writes.add_to(&mut self.writes).inspect_err(|_| self.out = Output::NONE)
+            writes.add_to(&self.writes).inspect_err(|_| self.out = Output::NONE)
         }))
     }
 

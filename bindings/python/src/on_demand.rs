@@ -152,7 +152,7 @@ impl<T: Value> Writes<T> {
         Ok(Writes(cells, values))
     }
 
-    pub fn add_to(&self, writes: &mut Accumulation<T>) -> coscatter::Result<()> {
+    pub fn add_to(&self, writes: &Accumulation<T>) -> coscatter::Result<()> {
         with_cells!(&self.0, |cells| match &self.1 {
             Values::Each(values) => writes.add(cells.as_ref(), values.as_ref()),
             Values::Single(item) => writes.add_single(cells.as_ref(), item),

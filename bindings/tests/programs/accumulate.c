@@ -25,6 +25,13 @@ int main(void) {
     OK(coscatter_accumulate(world, layout, COSCATTER_SUM, COSCATTER_F64, NULL, &writes));
     EXPECT((me.rank == 2 ? coscatter_accumulate_refuse(&writes, "no file") : coscatter_accumulate_finish(&writes, &result)) == COSCATTER_FAILED);
     SAYS("no file");
+
+    OK(coscatter_accumulate(world, layout, COSCATTER_SUM, COSCATTER_F64, NULL, &writes));
+#pragma omp parallel for num_threads(4)
+    for (int nth = 0; nth < 300000; nth++) OK(coscatter_accumulate_add(writes, ALL(cell), coscatter_array_of(terms + nth % 3, 1)));
+    OK(coscatter_accumulate_finish(&writes, &result));
+    OK(coscatter_read(result, cell, 1, COSCATTER_F64, &sum, 1));
+    EXPECT(sum == 300000);
     OK(coscatter_close(world));
     puts("passed");
 }

@@ -27,6 +27,15 @@ program accumulate
   call coscatter_accumulate(world, grid, COSCATTER_SUM, COSCATTER_I32, writes)
   call coscatter_accumulate_refuse(writes, 'no file', stat)
   if (stat /= COSCATTER_FAILED .or. index(coscatter_last_error(), 'no file') == 0) error stop 'a refusal'
+
+  call coscatter_accumulate(world, grid, COSCATTER_SUM, COSCATTER_I32, writes)
+  !$omp parallel do num_threads(4)
+  do i = 1, 100000
+    call coscatter_accumulate_add(writes, cells(:, ::2), [1, 10])
+  end do
+  call coscatter_accumulate_finish(writes, result)
+  call coscatter_read(result, cells(:, :2), found)
+  if (any(found /= [3300000, 0])) error stop 'threads'
   call coscatter_close(world)
   print '(a)', 'passed'
 end program

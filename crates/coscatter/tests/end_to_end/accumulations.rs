@@ -2,7 +2,7 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
-use crate::harness::threads::job_with;
+use crate::harness::threads::{each, job, job_with};
 use coscatter::{Error, Fault, Layout, Options, Rank, Round, Sum};
 use std::sync::Barrier;
 use std::time::Duration;
@@ -49,7 +49,7 @@ fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_e
         |config| config.budget_bytes = 16 << 20,
         |world| {
             let add_all = |options| {
-                let mut writes = world.accumulate(&layout, Sum, options)?;
+                let writes = world.accumulate(&layout, Sum, options)?;
                 (0..40).try_for_each(|_| writes.add(&cells, &cells)).and_then(|()| writes.finish())
             };
             if world.rank() == 0 {
@@ -69,10 +69,45 @@ fn an_add_that_waits_for_a_late_rank_ends_at_its_deadline_and_the_retry_counts_e
     );
 }
 
+#[test]
+fn the_adds_of_many_threads_count_once_each_whether_short_or_long() {
+    // There are more threads than trays.
+    const THREADS: u64 = 70;
+    let (layout, long) = (Layout::blocks(1000, 2).with_components(2), Vec::from_iter(0..1000_u64));
+    job(&[1, 1], |world| {
+        let writes = world.accumulate(&layout, Sum, Options::new()).unwrap();
+        each(Vec::from_iter(0..THREADS), |thread| {
+            for _ in 0..5 {
+                (0..1000).for_each(|cell| writes.add(&[cell], &[1, thread]).unwrap());
+                writes.add(&long, &[1; 2000]).unwrap();
+            }
+        });
+        let sums = [20 * THREADS, 10 * THREADS + 10 * (0..THREADS).sum::<u64>()];
+        assert_eq!(writes.finish().unwrap().local(), sums.repeat(500));
+    });
+}
+
+#[test]
+fn one_threads_bad_add_fails_the_round_and_every_later_add_of_the_others() {
+    job(&[1], |world| {
+        let writes = world.accumulate(&Layout::blocks(10, 1), Sum, Options::new()).unwrap();
+        let barrier = Barrier::new(4);
+        let errors = each(vec![true, false, false, false], |is_bad| {
+            (0..100_000).for_each(|_| _ = writes.add(&[1], &[1.0]));
+            let own = is_bad.then(|| writes.add(&[1, 2], &[1.0]).unwrap_err());
+            barrier.wait();
+            own.or_else(|| writes.add(&[1], &[1.0]).err())
+        });
+        let error = writes.finish().unwrap_err();
+        assert!(matches!(error.fault(), Some(Fault::BadInput { .. })), "{error}");
+        assert_eq!(errors, vec![Some(error); 4]);
+    });
+}
+
 fn assert_that_a_late_hot_block_is_moved_in_step(steps: usize) {
     const BLOCK: u64 = 200_000;
     let step = |world: &coscatter::World| {
-        let mut writes = world.accumulate(&Layout::blocks(6 * BLOCK, 6), Sum, Options::new()).unwrap();
+        let writes = world.accumulate(&Layout::blocks(6 * BLOCK, 6), Sum, Options::new()).unwrap();
         // More than the budget holds, for a twentieth of the other blocks' cells, and then all of the last one's.
         let calm = Vec::from_iter((0..5 * BLOCK).step_by(20));
         (0..40).for_each(|_| writes.add(&calm, &calm).unwrap());

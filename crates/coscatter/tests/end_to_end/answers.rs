@@ -87,7 +87,7 @@ fn rows_wider_than_a_tile_or_a_question_come_from_arrays_patterns_and_accumulati
             let own = layout.block(world.rank()).start;
             let cells = [own, 6, own, own, own, own, own, own, own, own];
             let values = Vec::from_iter((0..cells.len() * k).map(|at| (at % k) as f32));
-            let mut writes = world.accumulate::<f32>(&layout, Sum, Options::new()).unwrap();
+            let writes = world.accumulate::<f32>(&layout, Sum, Options::new()).unwrap();
             writes.add(&cells, &values).unwrap();
             let added = writes.finish().unwrap();
             let pattern = world.pattern(&layout, &cells).unwrap();

@@ -25,7 +25,7 @@ fn an_accumulation_behind_a_failure_is_cancelled_however_little_was_added() {
         let layout = Layout::blocks(2, 2);
         for is_finished in [true, false] {
             let failing = world.begin(&layout, Sum, [2_u32], [1.0], Options::new()).unwrap();
-            let mut writes = world.accumulate(&layout, Sum, Options::new()).unwrap();
+            let writes = world.accumulate(&layout, Sum, Options::new()).unwrap();
             let count = [1 << 20, 1][world.rank()];
             drop(writes.add(&vec![0_u32; count], &vec![1.0; count]));
             let Err(Error::Failed { round, fault, .. }) = failing.wait() else { panic!("it must fail") };

@@ -209,7 +209,7 @@ fn scatter_as<T: Bits>(
 }
 
 fn accumulate_as<T: Bits>(call: Call, world: &World, each: usize, deadline: Option<Duration>) -> Outcome {
-    let mut writes = world.accumulate(&call.layout, call.op, call.options::<T>(deadline))?;
+    let writes = world.accumulate(&call.layout, call.op, call.options::<T>(deadline))?;
     let (indices, values) = (call.indices.chunks(each * call.layout.dimensions()), call.typed::<T>());
     for (indices, values) in indices.zip(values.chunks(each * call.layout.components() as usize)) {
         writes.add(indices, values)?;

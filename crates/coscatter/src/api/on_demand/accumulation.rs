@@ -4,6 +4,7 @@
 //! cancels the accumulation. So the round has the same place on every rank, however late it begins.
 
 use super::chunk::Chunk;
+use super::trays::Trays;
 use crate::api::input::{self, Index};
 use crate::api::options::Options;
 use crate::api::pending::Pending;
@@ -11,19 +12,37 @@ use crate::api::scattered::Scattered;
 use crate::api::world::World;
 use crate::error::{Error, Result};
 use crate::os::spare;
-use crate::progress::requests::Accumulating;
+use crate::progress::requests::{Accumulating, RequestQueue};
 use coscatter_base::{BadInput, Fault, Layout, Op, Rank, Writes};
 use coscatter_data::combine::Element;
-use coscatter_os::fork::Mark;
+use coscatter_os::fork::{Mark, SetOnce};
 use std::fmt;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-/// A scatter whose writes are being added, from [`World::accumulate`].
+/// A scatter whose writes are being added, from [`World::accumulate`]. Several threads may add at once.
 ///
 /// If it is dropped unfinished, its round fails everywhere, and this rank's next call is [cancelled](Error::Cancelled).
 /// After a panic that waits for this rank's next collective call, or for the timeout: a panic that ends the rank is a crash.
 #[must_use = "only `finish` commits the writes"]
 pub struct Accumulation<T: Element> {
+    open: Alone<Mutex<Open<T>>>,
+    /// From when two threads have first met at that lock.
+    trays: SetOnce<Trays<T>>,
+    /// An add has given an error, which all later ones must hear.
+    has_failed: AtomicBool,
+    requests: Arc<RequestQueue>,
+    opened_at: Mark,
+}
+
+/// In cache lines of its own, so that writing to it does not slow the readers of its neighbours.
+#[repr(align(128))]
+struct Alone<T>(T);
+
+/// What one thread at a time may use.
+struct Open<T: Element> {
     chunk: Chunk<'static, i64, T>,
     rank: Rank,
     timeout: Duration,
@@ -45,7 +64,7 @@ impl World {
     /// ```
     /// # use coscatter::{Config, Layout, Options, Sum, World};
     /// # let world = World::join(Config::default())?;
-    /// let mut writes = world.accumulate(&Layout::blocks(2, 1), Sum, Options::new())?;
+    /// let writes = world.accumulate(&Layout::blocks(2, 1), Sum, Options::new())?;
     /// for mass in [1e100, 1.0, -1e100] {
     ///     writes.add(&[1_u32], &[mass])?;
     /// }
@@ -60,12 +79,14 @@ impl World {
     ) -> Result<Accumulation<T>> {
         spare::make_room();
         let state = Ok(Accumulating::enter(&self.engine.requests)?);
+        let (chunk, now) = (Chunk::new(self, (layout, op, options))?, Mark::now());
+        let open = Open { chunk, rank: self.rank, timeout: self.timeout, unforked_at: now, state };
         Ok(Accumulation {
-            chunk: Chunk::new(self, (layout, op, options))?,
-            rank: self.rank,
-            timeout: self.timeout,
-            unforked_at: Mark::now(),
-            state,
+            open: Alone(Mutex::new(open)),
+            trays: SetOnce::default(),
+            has_failed: AtomicBool::new(false),
+            requests: self.engine.requests.clone(),
+            opened_at: now,
         })
     }
 }
@@ -75,8 +96,77 @@ impl<T: Element> Accumulation<T> {
     ///
     /// # Errors
     /// Those of [`finish`](Self::finish), if the round has ended already. Any later call gives the same.
-    pub fn add<I: Index>(&mut self, cells: &[I], values: &[T]) -> Result<()> {
-        self.enter()?;
+    pub fn add<I: Index>(&self, cells: &[I], values: &[T]) -> Result<()> {
+        // A forked child would add to its own copy of a tray.
+        let may_collect = || !self.has_failed.load(Relaxed) && !self.opened_at.has_counted_fork_since();
+        let pour = |cells: &[i64], values: &[T]| self.in_turn(|open| open.add(cells, values));
+        let trays = self.trays.get().filter(|_| may_collect());
+        let added = trays.and_then(|trays| trays.add((input::cells(cells), values), pour));
+        added.unwrap_or_else(|| self.in_turn(|open| open.add(cells, values)))
+    }
+
+    /// Like [`add`](Self::add), where the numbers of one `item` serve every component of every write.
+    #[doc(hidden)] // For the bindings.
+    pub fn add_single<I: Index>(&self, cells: &[I], item: &[T]) -> Result<()> {
+        self.in_turn(|open| {
+            open.chunk.extend_single(cells, item);
+            open.check()
+        })
+    }
+
+    /// Commits all that has been added. The deadline of the options counts anew in this and in each `add`.
+    ///
+    /// # Errors
+    /// Those of [`World::scatter`].
+    pub fn finish(self) -> Result<Scattered<T>> {
+        let mut open = self.open.0.into_inner().unwrap_or_else(PoisonError::into_inner);
+        open.enter()?;
+        let mut trays = self.trays;
+        let mut rest = trays.get_mut().into_iter().flat_map(Trays::rest);
+        rest.try_for_each(|(cells, values)| open.add(cells, values))?;
+        open.chunk.hand_over(true);
+        open.wait()
+    }
+
+    /// Fails the round everywhere as bad input, in the place of [`finish`](Self::finish).
+    pub fn refuse(&self, why: &str) -> Error {
+        self.in_turn(|open| Err(open.refuse(why))).expect_err("a refusal is an error")
+    }
+
+    /// Like [`refuse`](Self::refuse), for a caller whose own error stands for the bad input. It gives any other
+    /// failure, unless an earlier call has: if that waited for the next call, it would cost this rank two.
+    #[doc(hidden)] // For Python, where an exception ends the block.
+    pub fn refuse_foreseen(&self, why: &str) -> Result<()> {
+        match (!self.has_failed.load(Relaxed)).then(|| self.refuse(why)) {
+            Some(error @ Error::Cancelled { .. }) => Err(error),
+            Some(error) if !matches!(error.fault(), Some(Fault::BadInput { .. })) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn in_turn(&self, work: impl FnOnce(&mut Open<T>) -> Result<()>) -> Result<()> {
+        let mut open = self.open.0.try_lock().or_else(|_| self.await_turn())?;
+        let done = open.enter().and_then(|()| work(&mut open));
+        done.inspect_err(|_| self.has_failed.store(true, Relaxed))
+    }
+
+    #[cold]
+    fn await_turn(&self) -> Result<MutexGuard<'_, Open<T>>> {
+        // A forked child lacks the thread that would end the present turn.
+        if self.opened_at.has_counted_fork_since() {
+            self.requests.check_not_forked()?;
+        }
+        let open = self.open.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.trays.get().is_none() {
+            self.trays.set(open.chunk.new_trays());
+        }
+        Ok(open)
+    }
+}
+
+impl<T: Element> Open<T> {
+    fn add<I: Index>(&mut self, cells: &[I], values: &[T]) -> Result<()> {
         if self.chunk.is_worth_lending(Writes {
             cells: input::cells(cells),
             values: T::values(values),
@@ -91,45 +181,13 @@ impl<T: Element> Accumulation<T> {
         self.check()
     }
 
-    /// Like [`add`](Self::add), where the numbers of one `item` serve every component of every write.
-    #[doc(hidden)] // For the bindings.
-    pub fn add_single<I: Index>(&mut self, cells: &[I], item: &[T]) -> Result<()> {
-        self.enter()?;
-        self.chunk.extend_single(cells, item);
-        self.check()
+    fn refuse(&mut self, why: &str) -> Error {
+        self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
+        self.failure()
     }
 
     fn check(&mut self) -> Result<()> {
         if self.chunk.has_stopped { Err(self.failure()) } else { Ok(()) }
-    }
-
-    /// Commits all that has been added. The deadline of the options counts anew in this and in each `add`.
-    ///
-    /// # Errors
-    /// Those of [`World::scatter`].
-    pub fn finish(mut self) -> Result<Scattered<T>> {
-        self.enter()?;
-        self.chunk.hand_over(true);
-        self.wait()
-    }
-
-    /// Fails the round everywhere as bad input, in the place of [`finish`](Self::finish).
-    pub fn refuse(&mut self, why: &str) -> Error {
-        self.enter().err().unwrap_or_else(|| {
-            self.chunk.fail(BadInput::Refused { why: Fault::brief(why) });
-            self.failure()
-        })
-    }
-
-    /// Like [`refuse`](Self::refuse), for a caller whose own error stands for the bad input. It gives any other
-    /// failure, unless an earlier call has: if that waited for the next call, it would cost this rank two.
-    #[doc(hidden)] // For Python, where an exception ends the block.
-    pub fn refuse_foreseen(&mut self, why: &str) -> Result<()> {
-        match self.state.is_ok().then(|| self.refuse(why)) {
-            Some(error @ Error::Cancelled { .. }) => Err(error),
-            Some(error) if !matches!(error.fault(), Some(Fault::BadInput { .. })) => Err(error),
-            _ => Ok(()),
-        }
     }
 
     #[inline]
@@ -162,7 +220,7 @@ fn finished() -> Error {
     Error::Usage("this accumulation is finished".into())
 }
 
-impl<T: Element> Drop for Accumulation<T> {
+impl<T: Element> Drop for Open<T> {
     fn drop(&mut self) {
         let Ok(_open) = std::mem::replace(&mut self.state, Err(Error::Usage(String::new()))) else { return };
         let unfinished = Unfinished { chunk: self.chunk.take(), rank: self.rank, _open };

@@ -4,6 +4,7 @@
 
 use super::queue::{Buffer, Queue, Reader};
 use super::ranges::Ranges;
+use super::trays::Trays;
 use crate::api::input::Index;
 use crate::api::options::Options;
 use crate::api::pending::Pending;
@@ -197,6 +198,11 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             round: None,
             has_stopped: false,
         })
+    }
+
+    pub(super) fn new_trays(&self) -> Trays<T> {
+        crate::os::spare::make_room();
+        Trays::new(self.width, self.call.0.chunk_bytes())
     }
 
     /// Moves the writes and their round into another chunk.

@@ -4,6 +4,7 @@ mod accumulation;
 mod chunk;
 mod queue;
 mod ranges;
+mod trays;
 
 pub use accumulation::Accumulation;
 pub use chunk::Chunk;

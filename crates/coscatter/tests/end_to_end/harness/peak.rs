@@ -56,7 +56,7 @@ pub fn accumulate_wide(world: &World, block: u64, binades: u64) -> Result<Got, E
         // Those of all ranks together then have more digits than the bound has room for.
         let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
         let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
-        let mut all = world.accumulate(&layout, Sum, Options::new())?;
+        let all = world.accumulate(&layout, Sum, Options::new())?;
         for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
             for first in (0..layout.cells()).step_by(1024) {
                 let cells: [u64; 1024] =
