@@ -89,6 +89,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [on-demand](on-demand.md) | How are writes partitioned that a callback makes, when nobody knows their number and each reading is dear? |
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
 | [own-writes](own-writes.md) | How do a rank's own writes reach its block without the pool, and what does that cost beside a plain loop? |
+| [deposit](deposit.md) | How are particles deposited and read back by position, with the bits of their terms and without holding those? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [packed-sums](packed-sums.md) | How does an accumulation keep a whole block's exact sums within the bound? |
 | [open-tables](open-tables.md) | How does a merger keep its whole block open whatever rare values come, and how is a hot cell of wide values combined? |

@@ -3,7 +3,8 @@
 
 race.py short|large HOSTSxRANKS MBIT [CONTENDER...] [NAME=VALUE...]
 
-A contender is mpi, disk (coscatter with a store in WORK), memory or bare. Any NAME=VALUE goes to model.h.
+A contender is mpi, disk (coscatter with a store in WORK), memory, bare, or exact (disk, by `deposit`).
+Any NAME=VALUE goes to model.h.
 WORK is a folder on a disk, and REPEATS is 3. Each rank gets one of the cores that this script may use.
 It needs root, mpicxx, and coscatter on the PATH and in pkg-config. Times are medians over the runs, in ms.
 """
@@ -50,14 +51,14 @@ class Race:
         if contender == "mpi":
             launch = [str(HERE.parent / "launch"), f"{self.hosts}x{self.ranks}", self.mbit]
             return [*launch, "-x", "OMP_NUM_THREADS", *self.program("mpi", folder)]
-        stores = {"disk": folder, "memory": "/run/testbed/stores", "bare": ""}[contender]
+        stores = {"disk": folder, "exact": folder, "memory": "/run/testbed/stores", "bare": ""}[contender]
         testbed = str(HERE.parent / "testbed")
         lines = [f"coscatter key {folder}/key", f"job=$(coscatter new {stores and stores + '/0'})"]
         lines += ["export COSCATTER_JOB=$job", "" if stores else "export COSCATTER_DURABILITY=bare"]
         for node in range(self.hosts):
             start = f"coscatter run --no-labels -n {self.ranks} --nodes {self.hosts} --node {node} --seeds 198.18.0.1:7000"
             start += f" --key-file {folder}/key {stores and f'--store {stores}/{node}'}"
-            start += f" -- {shlex.join(self.program('steps', folder))}"
+            start += f" -- {shlex.join(self.program('steps', folder))} exact={int(contender == 'exact')}"
             lines.append(shlex.join([testbed, "on", f"198.18.0.{node + 1}", start]) + " &")
         return [testbed, str(self.hosts), self.mbit, "bash", "-c", "\n".join([*lines, "wait"])]
 

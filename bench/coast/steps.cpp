@@ -1,7 +1,9 @@
 // The rival's method on coscatter alone: balanced boxes, a local deposit, halos and migration.
 // All time steps from one rebalancing to the next are one step. After a failure it goes back to its last checkpoint.
+// With exact=1 the library makes the deposit, which is a round of its own, and so each time step is a step.
 #include "boxes.h"
 #include <coscatter.h>
+#include <optional>
 
 static coscatter_world *world;
 static int rank, size;
@@ -72,10 +74,11 @@ static Vec<double> recut(const Vec<Box> &from, const Vec<double> &field, const V
 struct Job : Patch {
     Model &m;
     Vec<Cuts> cuts; // None before the first balance, and then one.
-    Layout grid, stored;
+    Layout grid, sums, stored;
     Halo near, wide; // With one layer of ghosts, and with two.
     Vec<int> owners;
     Vec<Particle> migrants;
+    Vec<double> positions, carried;
     struct { double t; int64_t step; } now{};
 
     void migrate(const coscatter_halo *among) {
@@ -95,6 +98,7 @@ struct Job : Patch {
         for (Box b : next.boxes) boxes.push_back({{b.j0, b.i0}, {b.j1, b.i1}});
         const int32_t one[] = {1, 1}, two[] = {2, 2};
         check(coscatter_layout_boxes(&whole, boxes.data(), size, grid.anew()));
+        whole.components = 3, check(coscatter_layout_boxes(&whole, boxes.data(), size, sums.anew()));
         check(coscatter_halo_new(world, grid, one, nullptr, near.anew()));
         check(coscatter_halo_new(world, grid, two, nullptr, wide.anew()));
     }
@@ -104,12 +108,34 @@ struct Job : Patch {
         return {&(nodes[held.at(box.j0, box.i0)].*first), COSCATTER_F64, 3, {size_t(box.rows()), size_t(box.columns()), components},
                 {ptrdiff_t(held.columns() * sizeof(Node)), sizeof(Node), sizeof(double)}};
     }
+    // The top speed goes to a node of the particle's own box, and a maximum is exact anyway.
+    void deposit_exactly(Clock &clock) {
+        positions.resize(2 * all.size()), carried.resize(3 * all.size());
+        for (Node &node : nodes) node.fastest = 0;
+        for (size_t n = 0; n < all.size(); n++) {
+            const Particle p = all[n];
+            positions[2 * n] = p.y, positions[2 * n + 1] = p.x;
+            carried[3 * n] = p.mass, carried[3 * n + 1] = p.mass * p.u, carried[3 * n + 2] = p.mass * p.v;
+            double &top = nodes[held.at(p.y, p.x)].fastest;
+            top = std::max(top, m.speed(p));
+        }
+        clock.lap(COMPUTE);
+        Result result;
+        coscatter_block block;
+        coscatter_options options{};
+        options.unstored = true;
+        check(coscatter_deposit(world, sums, 1, coscatter_array_of(positions), coscatter_array_of(carried), &options, result.anew()));
+        check(coscatter_local(result, COSCATTER_F64, &block));
+        auto *next = (const double *)block.values;
+        mine.each([&](int j, int i) { memcpy((void *)&nodes[held.at(j, i)], next, 3 * sizeof *next), next += 3; });
+        clock.lap(DEPOSIT);
+    }
     void time_step(Clock &clock) {
         double dt = m.time_step(fastest);
-        deposit(m), clock.lap(COMPUTE);
+        if (!m.exact) deposit(m), clock.lap(COMPUTE);
         const coscatter_op ops[] = {COSCATTER_SUM, COSCATTER_MAX};
         const coscatter_field terms[] = {field(&Node::mass, 3, 1), field(&Node::fastest, 1, 1)}, whole = field(&Node::mass, 4, 2);
-        check(coscatter_halo_combine_each(near, ops, 2, terms, 2, nullptr)), clock.lap(DEPOSIT);
+        if (!m.exact) check(coscatter_halo_combine_each(near, ops, 2, terms, 2, nullptr)), clock.lap(DEPOSIT);
         check(coscatter_halo_fill(wide, &whole, 1, nullptr)), clock.lap(READ_BACK);
         allreduce(COSCATTER_MIN, &dt, 1), clock.lap(TIME_STEP);
         advance(m, cuts[0], now.t, dt), clock.lap(COMPUTE);
@@ -175,15 +201,14 @@ int main(int argc, char **argv) {
         Job job(m);
         Clock clock;
         auto is_due = [&](int every) { return every && job.now.step % every == 0; };
-        while (job.now.step < m.steps) {
-            Step step;
-            while (step.open) {
-                if (job.now.step == m.warmup) clock = {};
-                m.perhaps_die(job.now.step, rank, size);
-                job.time_step(clock);
-                if (is_due(m.rebalance) || is_due(m.save) || job.now.step == m.steps) step.commit(), clock.lap(COMMIT);
-                clock.end_step();
-            }
+        for (std::optional<Step> step; job.now.step < m.steps;) {
+            if (job.now.step == m.warmup) clock = {};
+            if (m.exact) job.deposit_exactly(clock);
+            if (!step) step.emplace();
+            m.perhaps_die(job.now.step, rank, size);
+            job.time_step(clock);
+            if (m.exact || is_due(m.rebalance) || is_due(m.save) || job.now.step == m.steps) step->commit(), step.reset(), clock.lap(COMMIT);
+            clock.end_step();
             if (is_due(m.save)) job.save(clock);
         }
         Findings found(m, job.all, job.mine, job.peak, clock);

@@ -44,6 +44,10 @@
 !> coscatter_gather(world, layout, block, cells, values [, tag, deadline, first_index, stat])
 !>     Collective. Fills values(n), or values(k, n), with those cells of the array of which each rank gives its block.
 !>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
+!> coscatter_deposit(world, layout, order, positions, values, result [, tag, fill, deadline, first_index, stat])
+!> coscatter_interpolate(world, layout, order, block, positions, values [, tag, deadline, first_index, stat])
+!>     Collective. A sum and its reverse, for particles at real positions(D, n). The cell with index i lies at i.
+!>     `order` is 0 for the nearest cell, 1 for cloud-in-cell or 2 for the quadratic shape. Values are real or complex.
 !> coscatter_allreduce(world, op, values [, tag, deadline, stat])
 !>     Collective. Replaces a scalar, or each item of an array, with the result over all ranks.
 !> coscatter_exchange(world, ranks, items, arrived [, among, tag, deadline, stat])

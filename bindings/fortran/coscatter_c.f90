@@ -108,6 +108,16 @@ module coscatter_c
       type(c_options), intent(in) :: options
     end function
 
+    integer(c_int32_t) function c_interpolate(world, layout, order, block, positions, values, count, options) &
+      bind(C, name='coscatter_interpolate')
+      import
+      type(c_ptr), value :: world, layout, values
+      integer(c_int32_t), value :: order
+      type(c_array), value :: block, positions
+      integer(c_size_t), value :: count
+      type(c_options), intent(in) :: options
+    end function
+
     type(c_ptr) function c_last_error() bind(C, name='coscatter_last_error')
       import
     end function

@@ -9,6 +9,8 @@ module coscatter_calls
   use coscatter_records, only: coscatter_arrived, exchange_records, allgather_records, take_records, broadcast_bytes
   implicit none
 
+  procedure(c_scatter), bind(C, name='coscatter_deposit') :: c_deposit
+
   character(*), parameter, private :: TRANSPOSED = 'a table lies the wrong way: it must be (k, n) for n cells, as they lie'
   character(*), parameter, private :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
   character(*), parameter, private :: NO_SIZE = 'an array is empty, or has an assumed size: pass a section such as a(1:n)'
@@ -65,7 +67,9 @@ contains
     whole%out_count = out%count
   end function
 
-  integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result, out) result(status)
+  !> It `makes` a scatter, or a deposit, whose order and positions stand for `op` and `cells`.
+  integer(c_int32_t) function scatter(makes, world, layout, op, cells, values, options, result, out) result(status)
+    procedure(c_scatter) :: makes
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op
@@ -82,8 +86,8 @@ contains
     end if
     call pack_row(cells)
     call pack_row(values)
-    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), &
-                       with_output(for_values(options, values), out), result%handle)
+    status = makes(world%handle, layout%handle, op, row_of(cells), row_of(values), &
+                   with_output(for_values(options, values), out), result%handle)
     if (present(out)) call release_row(out, OUTPUT)
     call release_row(cells, INPUT)
     call release_row(values, INPUT)
@@ -149,11 +153,13 @@ contains
     end if
   end function
 
-  integer(c_int32_t) function gather(world, layout, block, cells, values, options) result(status)
+  !> With an `order` it is an interpolation, and `cells` are positions.
+  integer(c_int32_t) function gather(world, layout, block, cells, values, options, order) result(status)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     type(argument), intent(inout) :: block, cells, values
     type(c_options), intent(in) :: options
+    integer, intent(in), optional :: order
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
     if (is_other_box(block_shape(layout, world%rank), block)) why = OTHER_BOX
@@ -165,7 +171,12 @@ contains
     call pack_row(block)
     call pack_row(cells)
     call pack_output(values)
-    status = c_gather(world%handle, layout%handle, row_of(block), row_of(cells), values%row, values%count, options)
+    if (present(order)) then
+      status = c_interpolate(world%handle, layout%handle, int(order, c_int32_t), row_of(block), row_of(cells), &
+                             values%row, values%count, options)
+    else
+      status = c_gather(world%handle, layout%handle, row_of(block), row_of(cells), values%row, values%count, options)
+    end if
     call release_row(block, INPUT)
     call release_row(cells, INPUT)
     call release_row(values, OUTPUT)

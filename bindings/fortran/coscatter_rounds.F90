@@ -21,7 +21,7 @@ module coscatter_rounds
   public :: coscatter_halo_combine, coscatter_halo_fill, coscatter_halo_begin, coscatter_halo_begin_fill
   public :: coscatter_halo_wait, coscatter_halo_resume, coscatter_allreduce, coscatter_accumulate_add
   public :: coscatter_wait, coscatter_scatter_from, coscatter_checkpoint, coscatter_restore
-  public :: coscatter_exchange, coscatter_allgather, coscatter_take, coscatter_broadcast
+  public :: coscatter_exchange, coscatter_allgather, coscatter_take, coscatter_broadcast, coscatter_deposit, coscatter_interpolate
 
 #include "layouts.inc"
 #define EACH "indices.inc"

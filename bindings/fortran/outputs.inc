@@ -32,8 +32,8 @@ GENERIC(coscatter_scatter)
     call describe_if_present(out, storage_size(values, c_size_t)/8, VALUE_CODE, mine)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
-    status = scatter(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index, stored, skip_outside), &
-                     result, mine)
+    status = scatter(c_scatter, world, layout, op, indices, given, &
+                     options_of(tag, fill, deadline, first_index, stored, skip_outside), result, mine)
     call finish_result(status, result, stat)
 #endif
   end subroutine
@@ -115,5 +115,7 @@ GENERIC(coscatter_pattern_scatter)
   end subroutine
 END_GENERIC
 #endif
+
+#include "particles.inc"
 
 #undef OUT_ATTRIBUTES

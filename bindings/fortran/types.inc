@@ -2,19 +2,23 @@
 #define JOIN(part) part
 
 #define FIRST_TYPE
+#define FLOAT_TYPE
 #define VALUE_TYPE real(c_float)
 #define VALUE_CODE COSCATTER_F32
 #define VALUE_NAME _f32
 #include EACH
+#undef FLOAT_TYPE
 #undef VALUE_TYPE
 #undef VALUE_CODE
 #undef VALUE_NAME
 #undef FIRST_TYPE
 
+#define FLOAT_TYPE
 #define VALUE_TYPE real(c_double)
 #define VALUE_CODE COSCATTER_F64
 #define VALUE_NAME _f64
 #include EACH
+#undef FLOAT_TYPE
 #undef VALUE_TYPE
 #undef VALUE_CODE
 #undef VALUE_NAME
@@ -35,18 +39,22 @@
 #undef VALUE_CODE
 #undef VALUE_NAME
 
+#define FLOAT_TYPE
 #define VALUE_TYPE complex(c_float_complex)
 #define VALUE_CODE COSCATTER_F32_COMPLEX
 #define VALUE_NAME _f32_complex
 #include EACH
+#undef FLOAT_TYPE
 #undef VALUE_TYPE
 #undef VALUE_CODE
 #undef VALUE_NAME
 
+#define FLOAT_TYPE
 #define VALUE_TYPE complex(c_double_complex)
 #define VALUE_CODE COSCATTER_F64_COMPLEX
 #define VALUE_NAME _f64_complex
 #include EACH
+#undef FLOAT_TYPE
 #undef VALUE_TYPE
 #undef VALUE_CODE
 #undef VALUE_NAME

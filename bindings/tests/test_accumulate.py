@@ -13,7 +13,8 @@ def test_c():
 
 
 def test_fortran():
-    assert launch(3, build("gfortran", PROGRAMS / "accumulate.f90", options=("-fopenmp",))).count("passed") == 3
+    program = build("gfortran", PROGRAMS / "accumulate.f90", options=("-fopenmp",))
+    assert launch(3, program).count("passed") == 3
 
 
 def test_python():

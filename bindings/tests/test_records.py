@@ -25,12 +25,15 @@ def test_many_budgets_of_records_take_no_more_than_the_bound_beside_what_arrives
     assert launch(4, "env", "COSCATTER_BUDGET=16MiB", program).count("passed") == 4
 
 
-def test_the_coastal_model_ends_with_the_same_bits_after_a_kill_and_on_other_ranks(tmp_path: Path) -> None:
+@pytest.mark.parametrize("sums", ["snap=1", "exact=1"])
+def test_the_coastal_model_ends_with_the_same_bits_after_a_kill_and_on_other_ranks(
+    sums: str, tmp_path: Path
+) -> None:
     options = ("-ffp-contract=off", "-fopenmp")
     serial, steps = (
         build("c++", ROOT / f"bench/coast/{it}.cpp", options=options) for it in ("serial", "steps")
     )
-    case = ["nx=64", "ny=64", "particles=2e4", "steps=70", "save=25", "snap=1", f"folder={tmp_path}"]
+    case = ["nx=64", "ny=64", "particles=2e4", "steps=70", "save=25", sums, f"folder={tmp_path}"]
     case += [f"reference={tmp_path}/reference"]
     run(serial, *case)
 

@@ -6,8 +6,6 @@ Each rank has a box of the fields, and keeps its own electrons wherever they fly
 density are 1. For brevity all fields lie on the nodes, and the deposit is the plain one, which does not conserve charge.
 """
 
-import itertools
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,7 +13,6 @@ import coscatter
 
 Floats = NDArray[np.float64]
 SHAPE, ELECTRONS, STEPS, DT = (24, 16, 12), 40_000, 10, 0.1
-CORNERS = np.array(list(itertools.product([0, 1], repeat=3)))
 INSIDE = np.s_[1:-1, 1:-1, 1:-1]
 
 
@@ -23,13 +20,6 @@ def bricks(ranks: int) -> list[int]:
     """Cuts the last two axes in half, as far as the number of ranks allows."""
     halves = [2 if ranks % multiple == 0 else 1 for multiple in (2, 4)]
     return [ranks // halves[0] // halves[1], *halves]
-
-
-def cloud_in_cell(positions: Floats) -> tuple[NDArray[np.int64], Floats]:
-    """Eight nodes for each electron, which may lie outside the periodic box, and their shares of it."""
-    nodes = np.floor(positions).astype(np.int64)[:, None] + CORNERS
-    x, y, z = np.moveaxis(1 - abs(positions[:, None] - nodes), -1, 0)
-    return nodes.reshape(-1, 3), (x * y * z)[..., None]
 
 
 def boris(velocities: Floats, e: Floats, b: Floats) -> Floats:
@@ -63,15 +53,11 @@ with coscatter.join() as world:
     energy = world.allreduce("sum", weight * (velocities**2).sum() / 2)
 
     for _ in range(STEPS):
-        nodes, shares = cloud_in_cell(positions)
-        around = world.gather(grid, fields[INSIDE], nodes).reshape(-1, 8, 6)
-        felt = sum(shares[:, corner] * around[:, corner] for corner in range(8))
+        felt = world.interpolate(grid, fields[INSIDE], positions)
         velocities = boris(velocities, *np.hsplit(felt, 2))
 
-        nodes, shares = cloud_in_cell(positions + velocities * DT / 2)
-        positions = positions + velocities * DT
-        deposit = DT * weight * shares * velocities[:, None]
-        world.scatter(currents, "sum", nodes, deposit.reshape(-1, 3), stored=False).merge_into(e[INSIDE])
+        halfway, positions = positions + velocities * DT / 2, positions + velocities * DT
+        world.deposit(currents, halfway, DT * weight * velocities, stored=False).merge_into(e[INSIDE])
 
         e[INSIDE] += DT * curl(b)
         halo.fill(e)

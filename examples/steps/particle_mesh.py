@@ -37,14 +37,12 @@ def forces_in_parallel(world, positions):
         return values.reshape(cells.shape[:3] + block.shape[3:])
 
     by_x, by_y = (world.size, 1, 1), (1, world.size, 1)
-    density = world.scatter_from(slabs(by_x), "sum", len(positions), lambda a, b: cloud_in_cell(positions[a:b]))
+    density = world.deposit(slabs(by_x), positions, 1.0)
 
     spectrum = np.fft.fft(transpose(np.fft.fft2(density.local, axes=(1, 2)), by_x, by_y), axis=0)
     spectrum = force_spectrum(spectrum, slabs(by_y).box(world.rank))
     field = np.fft.ifft2(transpose(np.fft.ifft(spectrum, axis=0), by_y, by_x), axes=(1, 2)).real
-
-    cells, shares = cloud_in_cell(positions)
-    return (shares[:, None] * world.gather(slabs(by_x, 3), field, cells)).reshape(-1, 8, 3).sum(axis=1)
+    return world.interpolate(slabs(by_x, 3), field, positions)
 
 
 def forces_in_one_piece(positions):

@@ -805,6 +805,31 @@ coscatter_status coscatter_chunk_add(struct coscatter_chunk *out,
                                      struct coscatter_array cells,
                                      struct coscatter_array values);
 
+// Collective: sums the `values` of particles into the cells round their `positions`, in a new result. It is a
+// coscatter_scatter of each value times each of its shares, with the same bits and `options`, that never holds those terms.
+// `order` is 0 for the nearest cell, 1 for cloud-in-cell or 2 for the quadratic shape.
+// `positions` has a float or a double for each axis of each particle in turn, and the cell with index i lies at i.
+// `values` are floats or doubles, real or complex: all components of each particle in turn.
+coscatter_status coscatter_deposit(const struct coscatter_world *world,
+                                   const struct coscatter_layout *layout,
+                                   int32_t order,
+                                   struct coscatter_array positions,
+                                   struct coscatter_array values,
+                                   const struct coscatter_options *options,
+                                   struct coscatter_result **result);
+
+// Collective: the reverse of coscatter_deposit. Fills `values` with those at `positions` of the array of which each rank
+// gives its `block`. They have the same bits on any number of ranks. The other arguments are as for coscatter_gather,
+// but a cell that is skipped counts as 0. It takes two rounds or more, and after COSCATTER_IN_DOUBT has no values.
+coscatter_status coscatter_interpolate(const struct coscatter_world *world,
+                                       const struct coscatter_layout *layout,
+                                       int32_t order,
+                                       struct coscatter_array block,
+                                       struct coscatter_array positions,
+                                       void *values,
+                                       size_t count,
+                                       const struct coscatter_options *options);
+
 // Prepares `cells`, which count from `first_index` and are not needed afterwards. Not collective.
 // An index outside the layout fails, on all ranks, every round that uses the pattern.
 // The pattern is the caller's memory, outside the budget. A restarted rank makes it again.

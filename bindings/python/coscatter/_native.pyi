@@ -163,6 +163,34 @@ class World:
         first_index: int | None = None,
         outside: _Outside = None,
     ) -> NDArray[Any]: ...
+    def deposit(
+        self,
+        layout: Layout,
+        positions: _Input,
+        values: _Input,
+        *,
+        order: int | None = None,
+        out: _Array | None = None,
+        tag: int | None = None,
+        fill: complex | None = None,
+        deadline: float | None = None,
+        first_index: int | None = None,
+        stored: bool | None = None,
+        outside: _Outside = None,
+    ) -> Scattered: ...
+    def interpolate(
+        self,
+        layout: Layout,
+        block: _Input,
+        positions: _Input,
+        *,
+        order: int | None = None,
+        out: _Array | None = None,
+        tag: int | None = None,
+        deadline: float | None = None,
+        first_index: int | None = None,
+        outside: _Outside = None,
+    ) -> NDArray[Any]: ...
     def allreduce(self, op: _Op, values: _Input, *, tag: int | None = None, deadline: float | None = None) -> Any: ...
     def exchange(
         self,

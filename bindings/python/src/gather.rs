@@ -138,8 +138,16 @@ pub(crate) fn fill<T: Element + numpy::Element>(
     flat_out: &Bound<'_, PyAny>,
     gather: impl FnOnce(&mut [T], &mut dyn FnMut() -> bool) -> coscatter::Result<Stats> + Send,
 ) -> Gathered<()> {
+    with_numbers(flat_out, |out| waiting::interruptibly(flat_out.py(), |go_on| gather(out, go_on).map(drop)))
+}
+
+/// Gives `write` the numbers of an output, if it can have them.
+pub(crate) fn with_numbers<T: numpy::Element, R>(
+    flat_out: &Bound<'_, PyAny>,
+    write: impl FnOnce(&mut [T]) -> R,
+) -> PyResult<R> {
     let unfit = || usage("out must be writeable and aligned");
     let mut out = flat_out.cast::<PyArrayDyn<T>>()?.try_readwrite().map_err(|_| unfit())?;
     let (_pinned, out) = (Pinned::new(out.as_untyped())?, out.as_slice_mut().map_err(|_| unfit())?);
-    Ok(waiting::interruptibly(flat_out.py(), |go_on| gather(out, go_on).map(drop)))
+    Ok(write(out))
 }

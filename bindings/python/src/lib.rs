@@ -18,6 +18,7 @@ mod layout;
 mod locking;
 mod on_demand;
 mod output;
+mod particles;
 mod pattern;
 mod pending;
 mod pinned;

@@ -12,6 +12,7 @@ use crate::layout::Layout;
 use crate::locking::lock;
 use crate::on_demand::OnDemand;
 use crate::output::Output;
+use crate::particles::Particles;
 use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::records;
@@ -21,6 +22,7 @@ use crate::step::Step;
 use crate::waiting;
 use coscatter::{Element, Item, Op, Round, Stay, with_element};
 use pyo3::prelude::*;
+use pyo3::types::{PyList, PyString};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -313,6 +315,62 @@ impl World {
         let call = gather::Call { layout, block, cells, out, keywords };
         let world = self.joined()?;
         self.unless_refused(layout.py(), keywords, || call.gather(&world))?
+    }
+
+    /// Collective: sums the `values` of particles into the cells round their `positions`, in a new array. It is a `scatter`
+    /// of each value times each of its shares, with the same bits and keywords, that never holds those terms.
+    ///
+    /// `positions` has the shape (n, dimensions), or is a tuple with an array for each axis, which is copied. The cell with
+    /// index i lies at the position i. `order` is 0 for the nearest cell, 1 (the default) for cloud-in-cell, or 2 for the
+    /// quadratic shape. Values are real or complex, and integers become float64.
+    #[pyo3(signature = (layout, positions, values, *, order = None, out = None, tag = None, fill = None, deadline = None, first_index = None, stored = None, outside = None))]
+    fn deposit<'py>(
+        &self,
+        layout: Argument<'_, 'py>,
+        positions: Argument<'_, 'py>,
+        values: Argument<'_, 'py>,
+        order: Option<Argument<'_, 'py>>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        fill: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        first_index: Option<Argument<'_, 'py>>,
+        stored: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<Scattered>> {
+        let keywords = Keywords { out, stored, tag, fill, deadline, first_index, outside };
+        let (py, world) = (layout.py(), self.joined()?);
+        let deposit = || Particles::new(layout, positions, order)?.deposit(&world, values, keywords);
+        if let Some(result) = self.unless_refused(py, keywords, deposit)?? {
+            return Ok(result);
+        }
+        let (op, cells) = (&PyString::new(py, "sum").into_any(), &PyList::empty(py).into_any());
+        self.begin_call(Call { layout, op, cells, values, keywords }, false)?.wait_or_give_up(py)
+    }
+
+    /// Collective: the reverse of `deposit`. It gives the values at `positions` of the array of which each rank gives its
+    /// `block`, with the same bits on any number of ranks. The other arguments are as for `gather`, but a skipped cell counts as 0.
+    ///
+    /// It takes two rounds or more, and the one that is in doubt has the outcome of the whole call. If that has committed,
+    /// the other ranks have gone on, and this one has no values: do not call again alone. The same holds after Ctrl-C.
+    #[pyo3(signature = (layout, block, positions, *, order = None, out = None, tag = None, deadline = None, first_index = None, outside = None))]
+    fn interpolate<'py>(
+        &self,
+        layout: Argument<'_, 'py>,
+        block: Argument<'_, 'py>,
+        positions: Argument<'_, 'py>,
+        order: Option<Argument<'_, 'py>>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        first_index: Option<Argument<'_, 'py>>,
+        outside: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (world, keywords) =
+            (self.joined()?, Keywords { tag, deadline, first_index, outside, ..Keywords::default() });
+        self.unless_refused(layout.py(), keywords, || {
+            Particles::new(layout, positions, order)?.interpolate(&world, (block, out), keywords)
+        })?
     }
 
     /// Collective: merges the `values` of all ranks, item by item, and gives every rank the result, in the same shape.

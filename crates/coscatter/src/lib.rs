@@ -54,6 +54,7 @@ pub use api::on_demand::{Accumulation, CallbackResult, Chunk};
 pub use api::options::Options;
 #[doc(hidden)]
 pub use api::output::check_output;
+pub use api::particles::{Cloud, Real};
 pub use api::pattern::Pattern;
 pub use api::pending::Pending;
 #[doc(hidden)]

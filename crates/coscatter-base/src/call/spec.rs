@@ -159,6 +159,7 @@ pub enum Collective {
     Allgather {
         item_bytes: u64,
     },
+    Interpolate,
 }
 
 impl Collective {
@@ -191,6 +192,7 @@ impl Purpose {
             Collective::Shared => [2; 4],
             Collective::Grid => [3; 4],
             Collective::WantsCheckpoint => [4; 4],
+            Collective::Interpolate => [5; 4],
             Collective::GatherOf(_)
             | Collective::Halo(_)
             | Collective::Step { .. }
@@ -217,6 +219,7 @@ impl std::fmt::Display for Purpose {
             Collective::Broadcast { root, bytes } => write!(f, "broadcast of {bytes} bytes from rank {root}"),
             Collective::Allgather { item_bytes } => write!(f, "allgather of records of {item_bytes} bytes"),
             Collective::Shared => f.write_str("shared"),
+            Collective::Interpolate => f.write_str("interpolate"),
             Collective::Grid => f.write_str("grid"),
             Collective::WantsCheckpoint => f.write_str("wants_checkpoint"),
             Collective::GatherOf(Pairs::Complex) => f.write_str("gather of complex values"),

@@ -1,5 +1,6 @@
 //! A reduction whose result every rank gets.
 
+use crate::api::chain::Chain;
 use crate::api::options::Options;
 use crate::api::world::World;
 use crate::error::{Error, Result};
@@ -47,13 +48,24 @@ impl World {
         (values, shape): (&[T], &[usize]),
         options: Options<T>,
     ) -> Result<Vec<T>> {
-        let (_call, ranks) = (crate::OneCall::enter(), self.size());
+        let _call = crate::OneCall::enter();
         if let Some(step) = self.engine.requests.step()? {
             return self.allreduce_in(&step, op, (values, shape), options);
         }
         let chain =
             self.chain(Collective::Allreduce { values: values.len() as u64 }, shape, options.deadline)?;
-        let mut out = chain.array(values.len())?;
+        self.allreduce_by(&chain, op, values, options)
+    }
+
+    /// The same as the next rounds of a `chain`.
+    pub(super) fn allreduce_by<T: Element>(
+        &self,
+        chain: &Chain,
+        op: Op,
+        values: &[T],
+        options: Options<T>,
+    ) -> Result<Vec<T>> {
+        let (mut out, ranks) = (chain.array(values.len())?, self.size());
         let cells = |count: usize| {
             let mut cells = chain.array::<u64>(count)?;
             cells.iter_mut().zip(0..).for_each(|(cell, number)| *cell = number);

@@ -80,9 +80,14 @@ impl<'a> Chain<'a> {
         self.requests.refuse_within(why, self.time_left())
     }
 
+    /// Fails the next round for either reason.
+    pub fn fail(&self, refusal: Refusal) -> Error {
+        self.requests.fail(refusal, self.time_left())
+    }
+
     /// Fails the next round as out of memory.
     pub fn lack(&self, bytes: usize) -> Error {
-        self.requests.fail(Refusal::NoMemory(bytes), self.time_left())
+        self.fail(Refusal::NoMemory(bytes))
     }
 
     /// What has been `made`. Without the memory for it, the next round is refused.

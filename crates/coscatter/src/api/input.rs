@@ -56,6 +56,8 @@ pub(crate) struct Borrowed<I, T> {
 
 // SAFETY: it stands for two shared slices.
 unsafe impl<I: Sync, T: Sync> Send for Borrowed<I, T> {}
+// SAFETY: likewise.
+unsafe impl<I: Sync, T: Sync> Sync for Borrowed<I, T> {}
 
 impl<I, T> Borrowed<I, T> {
     pub fn slices(&self) -> (&[I], &[T]) {
@@ -100,6 +102,13 @@ pub(crate) fn lend<I: Index, T: Element, R>(
     // SAFETY: the slices outlive this call, and so `_lender`.
     let (_lender, input) = unsafe { borrow(cells, values, first_index) };
     borrower(Box::new(input))
+}
+
+/// Like [`lend`], for one who makes an input of the two slices.
+pub(crate) fn lend_typed<A, B, R>(one: &[A], other: &[B], borrower: impl FnOnce(Borrowed<A, B>) -> R) -> R {
+    // SAFETY: the slices outlive this call, and so `_lender`.
+    let (_lender, both) = unsafe { borrow(one, other, 0) };
+    borrower(both)
 }
 
 impl AsRef<[u8]> for Borrowed<(), u8> {

@@ -41,8 +41,7 @@ pub fn deposit(world: &World, layout: &Layout, writes: usize) -> Result<Got, Err
 }
 
 pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, Error> {
-    let (before, mut all) =
-        (status_bytes("VmRSS"), world.accumulate(layout, Sum, coscatter::Options::new())?);
+    let (before, all) = (status_bytes("VmRSS"), world.accumulate(layout, Sum, coscatter::Options::new())?);
     for first in (0..writes as u64).step_by(1024) {
         let cells: [u64; 1024] = std::array::from_fn(|nth| (first + nth as u64) * 7919 % layout.cells());
         all.add(&cells, &[1.0; 1024])?;

@@ -1,0 +1,28 @@
+"""Deposits and interpolations by position, in each language. The cases are in programs/particles.*."""
+
+import re
+import sys
+from pathlib import Path
+
+import pytest
+from tools import PROGRAMS, build, launch
+
+PROGRAM = PROGRAMS / "particles.py"
+
+
+@pytest.mark.parametrize(("compiler", "source"), [("cc", "particles.c"), ("gfortran", "particles.f90")])
+def test_compiled(compiler: str, source: str) -> None:
+    assert launch(3, build(compiler, PROGRAMS / source)).count("passed") == 3
+
+
+@pytest.mark.parametrize("case", re.findall(r"^def (\w+)\(world: World\)", PROGRAM.read_text(), re.MULTILINE))
+def test_python(case: str) -> None:
+    assert launch(3, sys.executable, PROGRAM, case).count("passed") == 3
+
+
+@pytest.mark.parametrize("simd", ["plain", "avx2"])
+def test_narrower_vector_instructions_give_the_same_bits(simd: str) -> None:
+    if simd == "avx2" and " avx2" not in Path("/proc/cpuinfo").read_text():
+        pytest.skip("the processor lacks it")
+    case = "every_cloud_has_the_bits_of_its_terms"
+    assert "passed" in launch(1, "env", f"COSCATTER_SIMD={simd}", sys.executable, PROGRAM, case)
