@@ -4,7 +4,7 @@ use crate::combine::{Recycler, Spill};
 use crate::flow::accumulators::Accumulators;
 use crate::source::Kept;
 use coscatter_channel::Buffers;
-use coscatter_os::Region;
+use coscatter_os::{Crew, Region};
 use std::sync::Arc;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
@@ -20,6 +20,8 @@ pub struct Workspace {
     pub recycler: Recycler,
     /// Whether the last scatter [was wide](crate::Exchange::is_wide). It decides the ways of the next one's counts, so all ranks must agree.
     pub follows_wide_round: bool,
+    /// The rank's threads. They must not become more after a round, which has used the memory that they would need.
+    pub crew: Crew,
 }
 
 impl Workspace {
@@ -33,6 +35,7 @@ impl Workspace {
             spill: Box::default(),
             recycler: Recycler::default(),
             follows_wide_round: false,
+            crew: Crew::default(),
         }
     }
 }

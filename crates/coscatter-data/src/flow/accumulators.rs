@@ -4,7 +4,7 @@
 //! tables, the next *prefaults* what any such round may need.
 //!
 //! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to before
-//! the next look. Few tables ever outgrow their limbs, so until one does, that is the growth of the two that are being added to.
+//! the next look. Few tables ever outgrow their limbs, so until one does, that is the growth of those that are being added to.
 
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES, own_slot_bytes};
 use super::context::{Context, QUANTUM};
@@ -281,8 +281,11 @@ impl Accumulators {
             (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
         let merging = merging + own;
-        let growing =
-            if self.has_grown { merging } else { merging.min(2 * context.routes.tiling.slots() as u64) };
+        let growing = if self.has_grown {
+            merging
+        } else {
+            merging.min(((1 + context.crew.threads()) * context.routes.tiling.slots()) as u64)
+        };
         let merging_bytes =
             growing * slot_bytes + (merging - growing) * slot_bytes.min(NEW_SLOT_BYTES as u64);
         let tables = (combining + holding) * COMBINING_SLOT_BYTES as u64

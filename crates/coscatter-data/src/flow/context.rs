@@ -3,11 +3,12 @@
 use super::budget::{self, Budget};
 use super::error::ExchangeError;
 use super::units;
-use crate::combine::{Entry, MOST_WORDS, NEW_SLOT_BYTES};
+use crate::combine::{Entry, MOST_WORDS, NEW_SLOT_BYTES, slot_bytes};
 use crate::plan::{Bucket, Bundling, FEWEST_SLOTS, LinkSpeed, Plan, Routes, ZoneShape, Zones};
 use coscatter_base::{
     Durability, Host, JobConfig, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
 };
+use coscatter_os::Crew;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub follows_wide_round: bool,
     /// The most ranks of other hosts whose credit one rank must have room for.
     pub peers: usize,
+    pub crew: Crew,
 }
 
 impl Context {
@@ -78,6 +80,7 @@ impl Context {
             has_repeats: false,
             unit_values: 1,
             follows_wide_round: false,
+            crew: Crew::default(),
         })
     }
 
@@ -229,6 +232,11 @@ impl Context {
     /// The end of the band that holds `sweep`. Bands begin at the same sweeps on all ranks.
     pub fn band_end(&self, sweep: u32) -> u32 {
         ((sweep / self.budget.band + 1) * self.budget.band).min(self.sweeps())
+    }
+
+    /// The most that one of a merger's tables can grow to.
+    pub fn widest_table_bytes(&self) -> usize {
+        self.routes.tiling.slots() * slot_bytes(self.spec.op, self.spec.ty, self.budget.places.len() as u32)
     }
 
     /// The slots that a merger can have open.

@@ -148,6 +148,18 @@ fn are_in_step(context: &Context, feeds: &[Feed], senders: usize) -> bool {
         || feeds.iter().any(|feed| feed.head.is_some() && is_pressed(feed))
 }
 
+/// Entries that count as read, and that their source keeps until this rank next [gives back](Inboxes::give_back).
+pub(crate) struct Loan {
+    local_rank: usize,
+    extent: Extent,
+}
+
+impl Loan {
+    pub fn entries(&self) -> usize {
+        self.extent.len as usize
+    }
+}
+
 /// What waits for one stage of this rank.
 pub(crate) struct Inbox {
     /// By local rank, with the one that was read last.
@@ -272,6 +284,14 @@ impl Inbox {
         turn: Turn,
         most: usize,
     ) -> Result<Option<&[Entry]>, Malformed> {
+        let Some(loan) = self.borrow(context, turn, most)? else { return Ok(None) };
+        let next = &self.feeds[self.next_feed(turn).unwrap_or(loan.local_rank)];
+        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
+        Ok(Some(self.entries(&loan)))
+    }
+
+    /// The same, for a job that reads them later.
+    pub fn borrow(&mut self, context: &Context, turn: Turn, most: usize) -> Result<Option<Loan>, Malformed> {
         let Some(local_rank) = self.next_feed(turn) else { return Ok(None) };
         let feed = &mut self.feeds[local_rank];
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
@@ -283,9 +303,14 @@ impl Inbox {
             self.advance(context, local_rank)?;
         }
         self.local_rank = local_rank;
-        let next = &self.feeds[self.next_feed(turn).unwrap_or(local_rank)];
-        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
-        Ok(Some(self.feeds[local_rank].entries(extent)))
+        Ok(Some(Loan { local_rank, extent }))
+    }
+
+    /// Those of a `loan` that it has made.
+    pub fn entries(&self, loan: &Loan) -> &[Entry] {
+        let feed = &self.feeds[loan.local_rank];
+        assert!(feed.holds(loan.extent));
+        feed.entries(loan.extent)
     }
 
     /// What each source has for its next bucket, for a reader who fetches that ahead.

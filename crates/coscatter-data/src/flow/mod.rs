@@ -19,4 +19,5 @@ pub(crate) mod pace;
 pub(crate) mod pattern_version;
 mod stream;
 pub(crate) mod tally;
+pub(crate) mod threads;
 pub(crate) mod units;

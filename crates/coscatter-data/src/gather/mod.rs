@@ -88,7 +88,8 @@ impl Gather {
             return Err(BadInput::Components { components: layout.components() }.into());
         }
         debug_assert_eq!([arrays.block().shape().0, arrays.output().shape().0], [spec.ty; 2]);
-        let (context, window) = Context::of_gather(settings, roster, spec, layout)?;
+        let (mut context, window) = Context::of_gather(settings, roster, spec, layout)?;
+        context.crew = workspace.crew.clone();
         workspace.accumulators.make_room(&context);
         let topic = Topic::Exchange(epoch, round, (spec.digest() ^ 2).to_le_bytes());
         let mut outbox = Outbox::new(&context, encode(&topic), workspace.messages.clone());

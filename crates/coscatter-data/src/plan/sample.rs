@@ -149,6 +149,18 @@ impl Sampler {
         coarser
     }
 
+    /// One that has seen the writes of both, which share a hash.
+    pub fn and(self, other: Sampler) -> Sampler {
+        let (mut coarser, finer) = if self.level >= other.level { (self, other) } else { (other, self) };
+        finer.survivors().into_iter().for_each(|(cell, writes)| coarser.keep(cell, writes));
+        coarser
+    }
+
+    /// One like it that has seen nothing.
+    pub fn blank(&self) -> Sampler {
+        Sampler { table: vec![VACANT; self.table.len()], writes: vec![0; self.table.len()], kept: 0, ..*self }
+    }
+
     /// The cells in the table that belong at this level. Each is a coin toss, so there is no branch.
     fn survivors(&self) -> Vec<(u64, u8)> {
         let (mut cells, mut count) = (vec![(0, 0); self.kept + 1], 0);

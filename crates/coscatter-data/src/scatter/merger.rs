@@ -9,6 +9,7 @@
 //!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
+mod additions;
 mod packing;
 
 use super::owner::Owner;
@@ -24,6 +25,7 @@ use crate::flow::message::{Form, Header, Receipt, entries, take_record};
 use crate::flow::outbox::Outbox;
 use crate::flow::tally::{Step, Tally};
 use crate::plan::Bucket;
+use additions::{Additions, Part};
 use bytes::Bytes;
 use coscatter_base::{Bug, Malformed, Rank};
 use coscatter_os::Allowance;
@@ -130,6 +132,7 @@ pub(super) struct Merger {
     /// By [`thin::key`].
     open: BTreeMap<u64, Open>,
     thin: Thin,
+    additions: Additions,
     entries: Vec<Entry>,
     writes: Vec<Write>,
     pub run: Run,
@@ -347,15 +350,18 @@ impl Merger {
             return Err(ExchangeError::Disk(error.into()));
         }
         let mut effort = 0;
-        while effort < 2 * QUANTUM && !self.is_done(context) && !tools.spill.is_busy() {
+        while effort < self.additions.quantum(context) && !self.is_done(context) && !tools.spill.is_busy() {
             let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
             let has_oldest_sweep = self.has_oldest_sweep(context, tally, inbox)?;
             let oldest_end = if self.is_due || has_oldest_sweep { next } else { 0 };
-            let remote_end = if self.is_due && may_lead { band } else { oldest_end };
+            // Threads need the tables of several sweeps.
+            let leads = self.is_due && may_lead || !self.additions.is_empty() && oldest_end > 0;
+            let remote_end = if leads { band } else { oldest_end };
             effort += 64
                 + if let Some(effort) = self.add_first(context, inbox, tools, [next, oldest_end])? {
                     effort
-                } else if has_oldest_sweep && tools.outbox.has_room_for_results() {
+                } else if has_oldest_sweep && self.additions.is_empty() && tools.outbox.has_room_for_results()
+                {
                     self.finish(context, tools)?
                 } else if let Some(effort) = self.add_first(context, inbox, tools, [band, remote_end])? {
                     effort
@@ -363,6 +369,7 @@ impl Merger {
                     break;
                 };
         }
+        self.catch_up(context, inbox, tools)?;
         self.is_due &= !self.waiting.is_empty();
         Ok(effort > 0)
     }
@@ -384,16 +391,20 @@ impl Merger {
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
         let remote = remote.filter(|_| remote_end > 0);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
-        let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
+        let local_end =
+            if !self.additions.is_empty() || inbox.is_urgent(context) { end } else { self.oldest + 1 };
         if let Some(turn @ Turn { position, .. }) = inbox.first(local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
             self.warm_up(context, tools, bucket, |most| inbox.count(turn, most));
-            while effort < QUANTUM
-                && !tools.spill.is_busy()
-                && let Some(entries) = inbox.take(context, turn, QUANTUM)?
-            {
-                effort +=
-                    64 + self.add(context, tools, (bucket, entries.len() as u64), Entries::Raw(entries))?;
+            while effort < QUANTUM && !tools.spill.is_busy() {
+                effort += 64
+                    + if self.puts_off(context, tools, bucket) {
+                        let Some(loan) = inbox.borrow(context, turn, QUANTUM)? else { break };
+                        self.put_off(context, tools, (bucket, loan.entries() as u64), Part::Lent(loan))
+                    } else {
+                        let Some(entries) = inbox.take(context, turn, QUANTUM)? else { break };
+                        self.add(context, tools, (bucket, entries.len() as u64), Entries::Raw(entries))?
+                    };
             }
             return Ok(Some(effort));
         }
@@ -408,6 +419,30 @@ impl Merger {
             first.remove();
         }
         self.warm_up(context, tools, bucket, |_| coming);
+        let is_plain =
+            matches!(header.form, Form::Raw | Form::Run) && !context.settings.has(Bug::DoubledFrame);
+        let effort = match is_plain && self.puts_off(context, tools, bucket) {
+            true => self.put_off(context, tools, (bucket, header.counted), Part::Record(header.form, data)),
+            false => self.add_record(context, tools, (bucket, header), data)?,
+        };
+        self.held_bytes -= bytes;
+        self.waiting_bytes -= bytes;
+        match room {
+            Room::Sender(sender) => tools.outbox.give_credit(sender, bytes),
+            Room::Batch => self.batch_bytes -= bytes,
+            Room::Share => {}
+        }
+        Ok(Some(effort))
+    }
+
+    /// Gives the effort.
+    fn add_record(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (bucket, header): (Bucket, Header),
+        data: Bytes,
+    ) -> Result<usize, ExchangeError> {
         let (mut run, mut decoded) = (std::mem::take(&mut self.decoded), std::mem::take(&mut self.entries));
         let entries = match header.form {
             Form::Raw => Entries::Raw(entries(&data)?),
@@ -432,20 +467,17 @@ impl Merger {
         let decoding = if matches!(header.form, Form::Run | Form::TaggedRun) { 2 * entries.len() } else { 0 };
         let effort = self.add(context, tools, (bucket, header.counted), entries)? + decoding;
         (self.decoded, self.entries) = (run, decoded);
-        self.held_bytes -= bytes;
-        self.waiting_bytes -= bytes;
-        match room {
-            Room::Sender(sender) => tools.outbox.give_credit(sender, bytes),
-            Room::Batch => self.batch_bytes -= bytes,
-            Room::Share => {}
-        }
-        Ok(Some(effort))
+        Ok(effort)
     }
 
     /// See [`Accumulator::warm_up`].
     fn warm_up(&self, context: &Context, tools: &Tools, bucket: Bucket, coming: impl FnOnce(usize) -> usize) {
         let is_cold = |open: &&Open| tools.outbox.stats.entries_merged > open.last_used + COOLING_ENTRIES;
-        let open = self.open.get(&key_of(context, bucket)).filter(is_cold);
+        let open = self
+            .open
+            .get(&key_of(context, bucket))
+            .filter(is_cold)
+            .filter(|_| !self.puts_off(context, tools, bucket));
         open.and_then(|open| open.table.as_ref()).inspect(|table| table.warm_up(coming));
     }
 

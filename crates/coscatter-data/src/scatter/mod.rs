@@ -126,7 +126,7 @@ impl Exchange {
     ) -> Result<Exchange, ExchangeError> {
         deposit.check(settings.job_config.size)?;
         let mut context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
-        context.follows_wide_round = workspace.follows_wide_round;
+        (context.follows_wide_round, context.crew) = (workspace.follows_wide_round, workspace.crew.clone());
         let mut routed = Routed::new(&context, name, workspace.messages.clone());
         let (visit, dictionary) =
             deposit.pattern.map(|pattern| PatternUse::begin(&context, name, pattern)).unzip();

@@ -3,16 +3,17 @@
 //! Both are done in the tile's own pages, so neither can run out of them.
 //!
 //! A table for combining has room for sums of a few words. A tile whose sums need more is sorted into *parts*, each of which is
-//! combined in a small table that holds any sum.
+//! combined in a small table that holds any sum. Further threads have *slim* tables, and leave such a tile to the first.
 
-use super::pool::Pool;
-use crate::combine::{Entry, Run};
+use super::pool::Pages;
+use crate::combine::{Accumulator, Entry, NEW_SLOT_BYTES, Run};
 use crate::flow::accumulators::{Accumulators, Use};
+use crate::flow::budget::COMBINING_SLOT_BYTES;
 use crate::flow::context::{Context, LEAST_REPEATS};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::plan::{Bucket, Tiling};
-use coscatter_base::Rank;
+use coscatter_base::{Bug, Op, Rank, Type};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -20,8 +21,23 @@ const FEWEST_COMBINED: usize = 64;
 /// The most entries in which repeats are looked for, before they are counted.
 const GLANCE: usize = 256;
 
+/// A slim table has limbs, and a short list. Its sums may have so many words for each slot.
+const SLIM_SLOT_BYTES: usize = NEW_SLOT_BYTES + 8;
+const SLIM_WORDS: usize = 2;
+
+/// A tile's buckets, and its spans.
+pub(super) type Tile<'a> = (&'a [Bucket], &'a [Span]);
+
+/// How large a table may become, and how many entries may be outside the pages.
+#[derive(Clone, Copy)]
+struct Limits {
+    table_bytes: usize,
+    entries: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Cutter {
+    slim_table: Option<((Op, Type, usize), Accumulator)>,
     run: Run,
     entries: Vec<Entry>,
     sorted: Vec<Entry>,
@@ -29,12 +45,12 @@ pub(super) struct Cutter {
     numbers: Vec<u16>,
 }
 
-fn entries_in(spans: &[Span]) -> usize {
+pub(super) fn entries_in(spans: &[Span]) -> usize {
     spans.iter().map(|span| span.extent.len as usize).sum()
 }
 
 /// Whether `spans` have several entries for each slot that they write.
-pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) -> bool {
+pub(super) fn has_many_repeats(pool: &mut Pages, spans: &[Span], slots: usize) -> bool {
     let count = entries_in(spans);
     if count < FEWEST_COMBINED || count >= LEAST_REPEATS * slots {
         return count >= FEWEST_COMBINED;
@@ -76,13 +92,44 @@ pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) ->
     true
 }
 
+/// The most entries that a thread holds outside the pages.
+fn scratch_entries(context: &Context, is_first: bool) -> usize {
+    let most = context.settings.job_config.scratch_entries();
+    if is_first { most } else { most.min(SLIM_WORDS * context.routes.tiling.slots()) }
+}
+
 impl Cutter {
+    /// What one takes that has only a slim table. An entry may be in a run, and in two lists.
+    pub fn slim_bytes(context: &Context) -> usize {
+        context.routes.tiling.slots() * (SLIM_SLOT_BYTES + 2) + scratch_entries(context, false) * (12 + 15)
+    }
+
+    /// [`combine`](Self::combine) with a table of its own. False if that is too small, and the tile is as it was.
+    pub fn combine_slim(
+        &mut self,
+        context: &Context,
+        pool: &mut Pages,
+        tile: Tile,
+        out: &mut Vec<Span>,
+    ) -> Result<bool, ExchangeError> {
+        let kind @ (op, ty, slots) = (context.spec.op, context.spec.ty, context.routes.tiling.slots());
+        let mut table = match self.slim_table.take() {
+            Some((its, table)) if its == kind => table,
+            _ => Accumulator::new(op, ty, slots, NEW_SLOT_BYTES, context.settings.has(Bug::InexactSum))?,
+        };
+        let limits =
+            Limits { table_bytes: slots * SLIM_SLOT_BYTES, entries: scratch_entries(context, false) };
+        let fits = self.merge_in(pool, (&mut table, 0, limits), tile, out)?;
+        self.slim_table = fits.then_some((kind, table));
+        Ok(fits)
+    }
+
     /// Appends to `out` what each of a tile's `buckets` gets of its `spans`, combined wherever that shortens them.
     pub fn combine(
         &mut self,
         context: &Context,
-        (pool, accumulators): (&mut Pool, &mut Accumulators),
-        (buckets, spans): (&[Bucket], &[Span]),
+        (pool, accumulators): (&mut Pages, &mut Accumulators),
+        (buckets, spans): Tile,
         out: &mut Vec<Span>,
     ) -> Result<(), ExchangeError> {
         let (tile, part) = (context.routes.tiling.slots(), context.part_slots());
@@ -96,7 +143,7 @@ impl Cutter {
         let parts = Vec::from_iter((0..tile).step_by(part).map(|first| (position + first as u64, 0)));
         self.numbers.clear();
         self.numbers.extend((0..tile).map(|slot| (slot / part) as u16));
-        self.sort(context, pool, &parts, spans, &mut sorted);
+        self.sort((pool, scratch_entries(context, true)), &parts, spans, &mut sorted);
         sorted.sort_by_key(|span| span.position);
         for spans in sorted.chunk_by_mut(|a, b| a.position == b.position) {
             let first = (spans[0].position - position) as usize;
@@ -104,7 +151,7 @@ impl Cutter {
             let part @ (_, Range { start, end }) = (Use::Part, first..first + part);
             let repeats = has_many_repeats(pool, spans, end - start);
             if !(repeats && self.merge(context, (pool, accumulators), part, (buckets, spans), out)?) {
-                self.cut(context, pool, buckets, spans, out);
+                self.cut(context, (pool, true), (buckets, spans), out);
             }
         }
         Ok(())
@@ -115,32 +162,43 @@ impl Cutter {
     fn merge(
         &mut self,
         context: &Context,
-        (pool, accumulators): (&mut Pool, &mut Accumulators),
+        (pool, accumulators): (&mut Pages, &mut Accumulators),
         (usage, slots): (Use, Range<usize>),
-        (buckets, spans): (&[Bucket], &[Span]),
+        (buckets, spans): Tile,
         out: &mut Vec<Span>,
     ) -> Result<bool, ExchangeError> {
         let mut table = accumulators.take(context, slots.len(), usage)?;
+        let table_bytes = if usage == Use::Part { usize::MAX } else { slots.len() * COMBINING_SLOT_BYTES };
+        let limits = Limits { table_bytes, entries: scratch_entries(context, true) };
+        let fits = self.merge_in(pool, (&mut table, slots.start as u32, limits), (buckets, spans), out)?;
+        accumulators.put(context, table, usage, false);
+        Ok(fits)
+    }
+
+    /// The same in an empty `table`, which begins at slot `first` of the tile.
+    fn merge_in(
+        &mut self,
+        pool: &mut Pages,
+        (table, first, limits): (&mut Accumulator, u32, Limits),
+        (buckets, spans): Tile,
+        out: &mut Vec<Span>,
+    ) -> Result<bool, ExchangeError> {
         let (mut added, mut count) = (0, 0);
-        while added < spans.len() && (usage == Use::Part || !Accumulators::is_crowded(&table)) {
+        while added < spans.len() && table.bytes() <= limits.table_bytes {
             pool.prefetch(&spans[added + 1..]);
             table.add(pool.entries(spans[added].extent))?;
             (count, added) = (count + spans[added].extent.len as usize, added + 1);
         }
         // A sum can take more words than its terms did.
-        let most = count.min(context.settings.job_config.scratch_entries());
+        let most = count.min(limits.entries);
         // A tile's worth is touched at once, or each round that combines a little more than any before would take fresh pages.
-        let tile = table.slots().min(context.settings.job_config.scratch_entries());
+        let tile = table.slots().min(limits.entries);
         if self.entries.capacity() < tile {
             self.entries = vec![Entry { slot: u16::MAX, word: 0 }; tile];
         }
         let fits = added == spans.len() && table.drain(most, &mut self.run) && self.run.entries() <= most;
         if fits {
-            self.run
-                .slots
-                .iter_mut()
-                .chain(&mut self.run.extra_slots)
-                .for_each(|slot| *slot += slots.start as u32);
+            self.run.slots.iter_mut().chain(&mut self.run.extra_slots).for_each(|slot| *slot += first);
             let (run, mut rest) = (&self.run, Rewriter::new(spans));
             let mut parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots, &run.extra_words)];
             let first_slot = |bucket: &Bucket| (bucket.position - buckets[0].position) as u32;
@@ -159,7 +217,6 @@ impl Cutter {
         } else {
             table.clear();
         }
-        accumulators.put(context, table, usage, false);
         Ok(fits)
     }
 
@@ -167,9 +224,8 @@ impl Cutter {
     pub fn cut(
         &mut self,
         context: &Context,
-        pool: &mut Pool,
-        buckets: &[Bucket],
-        spans: &[Span],
+        (pool, is_first): (&mut Pages, bool),
+        (buckets, spans): Tile,
         out: &mut Vec<Span>,
     ) {
         if buckets.len() == 1 || spans.is_empty() {
@@ -181,8 +237,7 @@ impl Cutter {
         }
         let first_slot = |bucket: &Bucket| (bucket.position - buckets[0].position) as u16;
         self.sort(
-            context,
-            pool,
+            (pool, scratch_entries(context, is_first)),
             &Vec::from_iter(buckets.iter().map(|it| (it.position, first_slot(it)))),
             spans,
             out,
@@ -192,8 +247,7 @@ impl Cutter {
     /// A counting sort by the slots' `numbers`. Each of those `groups` has the position of its spans, and the slot from which its own count.
     fn sort(
         &mut self,
-        context: &Context,
-        pool: &mut Pool,
+        (pool, scratch_entries): (&mut Pages, usize),
         groups: &[(u64, u16)],
         mut spans: &[Span],
         out: &mut Vec<Span>,
@@ -201,9 +255,7 @@ impl Cutter {
         while !spans.is_empty() {
             self.entries.clear();
             let mut taken = 0;
-            while taken < spans.len()
-                && self.entries.len() < context.settings.job_config.scratch_entries() / 2
-            {
+            while taken < spans.len() && self.entries.len() < scratch_entries / 2 {
                 self.entries.extend_from_slice(pool.entries(spans[taken].extent));
                 taken += 1;
             }
@@ -232,7 +284,7 @@ impl Cutter {
 }
 
 /// Cuts a block's thin span where the plan cuts the block, and appends the parts with their mergers.
-pub(super) fn cut_thin(context: &Context, pool: &mut Pool, mut span: Span, out: &mut Vec<(Span, Rank)>) {
+pub(super) fn cut_thin(context: &Context, pool: &mut Pages, mut span: Span, out: &mut Vec<(Span, Rank)>) {
     let (tiling, (owner, first)) = (&context.routes.tiling, context.routes.tiling.place(span.position));
     let last = tiling.layout().values_of(owner).min(first + tiling.sweep_values()) - 1;
     // Shared memory is never trusted with an index, not even our own.
@@ -264,7 +316,7 @@ impl Rewriter<'_> {
         Rewriter { current: Extent { start: 0, len: 0 }, later: spans }
     }
 
-    pub fn write(&mut self, pool: &mut Pool, position: u64, mut entries: &[Entry], out: &mut Vec<Span>) {
+    pub fn write(&mut self, pool: &mut Pages, position: u64, mut entries: &[Entry], out: &mut Vec<Span>) {
         while !entries.is_empty() {
             if self.current.len == 0 {
                 (self.current, self.later) = (self.later[0].extent, &self.later[1..]);
@@ -278,8 +330,7 @@ impl Rewriter<'_> {
     }
 
     /// Frees what has not been written.
-    pub fn release(self, pool: &mut Pool) {
-        pool.release(self.current);
-        self.later.iter().for_each(|span| pool.release(span.extent));
+    pub fn release(self, pool: &mut Pages) {
+        pool.release([self.current].into_iter().chain(self.later.iter().map(|span| span.extent)));
     }
 }

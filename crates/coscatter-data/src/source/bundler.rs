@@ -6,12 +6,11 @@
 //!
 //! Invariant: unless pages are lent, a quantum that finds none gives some up. So it never waits for itself.
 
-use super::input::{Batch, Onlookers};
 use super::lender::Lender;
 use super::passes::Staged;
-use super::pool::Pool;
-use super::radix::{self, BUFFER_ENTRIES, Buffer, Radix};
-use super::scan;
+use super::pool::{self, Pages, Pool};
+use super::radix::{BUFFER_ENTRIES, Buffer, Partitions, Radix};
+use super::slices::{Filters, Slices};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::Turn;
@@ -20,7 +19,7 @@ use crate::flow::outbox::Outbox;
 use crate::flow::tally::{Step, Tally};
 use crate::plan::{Exponents, Lane, SPARE_SHARE, Zones};
 use coscatter_base::{BadInput, Malformed, Writes};
-use coscatter_os::cpu::with_simd;
+use coscatter_os::Shared;
 
 /// Bundles are lent once they fill one part in so many of the pool.
 const LOTS_A_POOL: usize = 6;
@@ -36,24 +35,54 @@ enum Phase {
 
 /// The second partition of one held zone.
 struct Sorting {
-    radix: Radix,
+    partitions: Partitions,
     pages: Vec<Span>,
-    /// The page in hand, which has been freed, and its next bundle and write.
+    /// By thread.
+    hands: Vec<Hand>,
+}
+
+/// The page that a thread has in hand, which has been freed, and its next bundle and write.
+#[derive(Clone, Default)]
+struct Hand {
     bundles: Vec<Bundle>,
     next: (usize, usize),
 }
 
+impl Hand {
+    fn is_empty(&self) -> bool {
+        self.next.0 == self.bundles.len()
+    }
+
+    /// Partitions a quantum of the `waiting` pages into `width` tiles, or until the pool has no page. Says how many writes.
+    fn sort(
+        &mut self,
+        (radix, width): (&mut Radix, usize),
+        pages: &mut Pages,
+        waiting: &Shared<&mut Vec<Span>>,
+    ) -> usize {
+        let (mut sorted, mut next) = (0, self.next);
+        loop {
+            sorted += radix.unbundle(pages, [0, width], (&self.bundles, &mut next));
+            let goes_on = next.0 == self.bundles.len() && sorted < QUANTUM;
+            let Some(Span { extent, .. }) = goes_on.then(|| waiting.lock().pop()).flatten() else { break };
+            self.bundles.clear();
+            self.bundles.extend_from_slice(bytemuck::cast_slice(pages.entries(extent)));
+            pages.release([extent]);
+            next = (0, 0);
+        }
+        self.next = next;
+        sorted
+    }
+}
+
 pub(super) struct Bundler {
     phase: Phase,
-    radix: Radix,
-    batch: Box<Batch>,
-    /// The writes that have been read, the values that are in bundles, and those of them that came since the last lot.
-    read: usize,
+    partitions: Partitions,
+    slices: Slices,
+    /// The values that are in bundles, and those of them that came since the last lot.
     bundled: usize,
     fresh: usize,
     is_stalled: bool,
-    /// What the scan has found, and how many more values may lie beyond that.
-    outliers: Option<(Exponents, usize)>,
     /// By zone: the entries that its pages have given up.
     given: Vec<usize>,
     sorting: Option<Sorting>,
@@ -76,7 +105,7 @@ impl Bundler {
         context: &Context,
         zones: &Zones,
         scanned: Option<Exponents>,
-        buffers: Vec<Buffer>,
+        (buffers, threads): (Vec<Buffer>, usize),
     ) -> Bundler {
         let own = context.topology().local_rank(context.me());
         let readers = zones.all.iter().map(|zone| match zone.has_moves || context.is_near(zone.owner) {
@@ -85,13 +114,11 @@ impl Bundler {
         });
         Bundler {
             phase: Phase::Reading,
-            radix: Radix::numbered(buffers, readers),
-            batch: Batch::new(),
-            read: 0,
+            partitions: Partitions::new(Radix::numbered(buffers, readers), threads),
+            slices: Slices::new(context, threads, scanned, false),
             bundled: 0,
             fresh: 0,
             is_stalled: false,
-            outliers: scanned.map(|it| (it, scan::most_outliers(context))),
             given: vec![0; zones.all.len()],
             sorting: None,
             spare_buffers: Vec::new(),
@@ -114,7 +141,7 @@ impl Bundler {
             Phase::Reading => self.bundle((context, zones), writes, tools).map(|worked| (worked, None)),
             Phase::Sorting { .. } => self.sort((context, zones), tools),
         };
-        radix::finish_writing();
+        pool::finish_writing();
         outcome
     }
 
@@ -127,15 +154,15 @@ impl Bundler {
         let before = self.bundled;
         let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
         let has_read_all = read(self, (context, zones), writes, tools.pool)?;
-        let is_last = has_read_all && self.radix.seal_all(tools.pool);
+        let is_last = has_read_all && self.partitions.seal_all(tools.pool);
         self.fresh += self.bundled - before;
         (tools.outbox.stats.writes, tools.outbox.stats.passes) = (writes.values.shape().1 as u64, 1);
-        self.is_stalled = !is_last && (has_read_all || !self.batch.is_empty());
+        self.is_stalled = !is_last && (has_read_all || self.slices.is_stalled());
         let is_stuck = |pool: &Pool| self.is_stalled && pool.lent_extents() == 0;
         if !(is_last || is_stuck(tools.pool) || self.fresh >= tools.pool.entries_in_all() / LOTS_A_POOL) {
             return Ok(self.bundled > before);
         }
-        radix::finish_writing();
+        pool::finish_writing();
         let held = self.lend((context, zones), tools);
         tools.outbox.stats.entries_streamed +=
             if is_last { 0 } else { std::mem::take(&mut self.fresh) as u64 };
@@ -155,24 +182,15 @@ impl Bundler {
         writes: &Writes,
         pool: &mut Pool,
     ) -> Result<bool, BadInput> {
-        let (tiling, layout, op) = (&context.routes.tiling, context.routes.tiling.layout(), context.spec.op);
-        let values = if op.takes_pairs() { writes.values.bits() } else { writes.values };
-        let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
-        let end = count.min(self.read + QUANTUM.div_ceil(layout.components() as usize));
         // A value and its payload stay in one bundle.
-        let how = (zones, BUNDLE_WRITES - BUNDLE_WRITES % op.operand_entries());
-        let outliers = self.outliers.as_mut().map(|(scanned, left)| (*scanned, left));
-        let onlookers = &mut Onlookers { outliers, ..Onlookers::default() };
-        loop {
-            self.bundled += self.batch.offer::<L>(|at, words| self.radix.bundle(pool, how, (at, words)));
-            if !self.batch.is_empty() || self.read >= end {
-                return Ok(self.batch.is_empty() && self.read == count);
-            }
-            self.read += with_simd(
-                #[inline(always)]
-                |simd| self.batch.read::<L>((writes, self.read), (simd, tiling, None), onlookers),
-            )?;
-        }
+        let how = (zones, BUNDLE_WRITES - BUNDLE_WRITES % context.spec.op.operand_entries());
+        let (put, is_used_up) = self.slices.read::<L>(
+            (context, writes, QUANTUM),
+            Filters::default(),
+            (pool, &mut self.partitions, &|radix, pages, at, words| radix.bundle(pages, how, (at, words))),
+        )?;
+        self.bundled += put;
+        Ok(is_used_up)
     }
 
     /// Lends the pages of the zones that may leave as they are, and counts them for their far ends. Gives the entries of the others.
@@ -180,7 +198,7 @@ impl Bundler {
         let (topology, last_sweep) = (context.topology(), context.sweeps() - 1);
         let all = (self.bundled * BUFFER_ENTRIES / (BUNDLE_WRITES - 1)) as f64;
         let (mut leaving, mut held) = (Vec::new(), 0);
-        for ((number, entries), zone) in self.radix.counts(tools.pool).zip(&zones.all) {
+        for ((number, entries), zone) in self.partitions.counts(tools.pool).zip(&zones.all) {
             // Chance gives a zone more than its share too, but seldom by four times its deviation.
             let (fair, has) = (all * zone.share, self.given[number as usize] + entries);
             let is_heavy =
@@ -200,7 +218,7 @@ impl Bundler {
             self.given[number] += entries;
             let list = &mut lists[topology.local_rank(gateway)];
             let first = list.len();
-            self.radix.take_one(tools.pool, number, list);
+            self.partitions.take_one(tools.pool, number, list);
             for span in &mut list[first..] {
                 span.position = position;
                 tools.pool.lend(span.extent);
@@ -220,33 +238,40 @@ impl Bundler {
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         let Phase::Sorting { zone, is_last } = &mut self.phase else { unreachable!("it is sorting") };
         let (before, width, mut worked) = (self.sorted, zones.shape.width, false);
+        let quantum = QUANTUM * self.partitions.threads();
         self.is_stalled = false;
-        while !self.is_stalled && self.sorted < before + QUANTUM && *zone < zones.all.len() {
-            let Some(Sorting { radix, pages, bundles, next }) = &mut self.sorting else {
+        while !self.is_stalled && self.sorted < before + quantum && *zone < zones.all.len() {
+            let Some(Sorting { partitions, pages, hands }) = &mut self.sorting else {
                 let mut pages = Vec::new();
-                self.radix.take_one(pool, *zone, &mut pages);
-                self.given[*zone] += pages.iter().map(Span::values).sum::<usize>();
+                self.partitions.take_one(pool, *zone, &mut pages);
+                let values = pages.iter().map(Span::values).sum::<usize>();
+                self.given[*zone] += values;
                 if pages.is_empty() {
                     *zone += 1;
                 } else {
                     let readers =
                         (0..width).map(|nth| zones.position(*zone, nth).map_or(0, |it| context.reader(it)));
                     let radix = Radix::numbered(std::mem::take(&mut self.spare_buffers), readers);
-                    self.sorting = Some(Sorting { radix, pages, bundles: Vec::new(), next: (0, 0) });
+                    let threads = context.threads_for(values).min(self.partitions.threads());
+                    let (partitions, hands) =
+                        (Partitions::new(radix, threads), vec![Hand::default(); threads]);
+                    self.sorting = Some(Sorting { partitions, pages, hands });
                 }
                 continue;
             };
-            if next.0 < bundles.len() {
-                self.sorted += radix.unbundle(pool, [0, width], (bundles, next));
-                self.is_stalled = next.0 < bundles.len();
-            } else if let Some(Span { extent, .. }) = pages.pop() {
-                bundles.clear();
-                bundles.extend_from_slice(bytemuck::cast_slice(pool.entries(extent)));
-                pool.release(extent);
-                (*next, worked) = ((0, 0), true);
-            } else if radix.close(pool) {
-                self.lot.extend(tiles_of(zones, *zone, radix.take(pool, 0))?);
-                self.spare_buffers = std::mem::take(&mut radix.buffers);
+            if !(pages.is_empty() && hands.iter().all(Hand::is_empty)) {
+                let mut jobs =
+                    Vec::from_iter(hands.iter_mut().zip(&mut partitions.radixes).map(|it| (it, 0)));
+                let (count, waiting) = (pages.len(), Shared::new(&mut *pages));
+                pool.fill(&context.crew, &mut jobs, |((hand, radix), sorted), pages| {
+                    *sorted = hand.sort((radix, width), pages, &waiting);
+                });
+                self.sorted += jobs.iter().map(|(_, sorted)| sorted).sum::<usize>();
+                (self.is_stalled, worked) =
+                    (!hands.iter().all(Hand::is_empty), worked || pages.len() < count);
+            } else if partitions.close(pool) {
+                self.lot.extend(tiles_of(zones, *zone, partitions.take(pool, 0))?);
+                self.spare_buffers = std::mem::take(&mut partitions.first().buffers);
                 (self.sorting, *zone, worked) = (None, *zone + 1, true);
             } else {
                 self.is_stalled = true;
@@ -255,7 +280,7 @@ impl Bundler {
         outbox.stats.entries_sorted += (self.sorted - before) as u64;
         let until = if *zone == zones.all.len() && *is_last { context.sweeps() } else { 0 };
         if let Some(sorting) = self.sorting.as_mut().filter(|_| self.is_stalled && pool.lent_extents() == 0) {
-            self.lot.extend(tiles_of(zones, *zone, sorting.radix.take(pool, 0))?);
+            self.lot.extend(tiles_of(zones, *zone, sorting.partitions.take(pool, 0))?);
         } else if *zone == zones.all.len() {
             outbox.stats.entries_combined += if *is_last { (self.bundled - self.sorted) as u64 } else { 0 };
             self.phase = Phase::Reading;
@@ -266,8 +291,8 @@ impl Bundler {
         Ok((true, Some(Staged { spans: std::mem::take(&mut self.lot), until })))
     }
 
-    pub fn into_buffers(self) -> Vec<Buffer> {
-        self.radix.buffers
+    pub fn into_buffers(mut self) -> Vec<Buffer> {
+        std::mem::take(&mut self.partitions.first().buffers)
     }
 }
 

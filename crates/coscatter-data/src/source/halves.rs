@@ -42,7 +42,7 @@ impl Claim {
 }
 
 fn entries(context: &Context) -> usize {
-    Pool::capacity(context.settings.job_config.staging_bytes())
+    Pool::capacity(context.pool_bytes())
 }
 
 /// That of a source of so many `values`, before it has read them.

@@ -23,11 +23,23 @@ const ROOM: usize = 1024;
 const BATCH: usize = 128;
 
 /// What the first pass finds out for the plan.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Observer {
     pub sampler: Option<Sampler>,
     /// Only a float sum needs them.
     pub exponents: Option<Exponents>,
+}
+
+impl Observer {
+    /// What the `observers` of several threads have found together.
+    pub fn unite(observers: Vec<Observer>) -> Observer {
+        let both = |mut all: Observer, one: Observer| {
+            all.sampler = all.sampler.into_iter().chain(one.sampler).reduce(Sampler::and);
+            all.exponents.iter_mut().zip(one.exponents).for_each(|(all, one)| all.merge(one));
+            all
+        };
+        observers.into_iter().reduce(both).unwrap_or_default()
+    }
 }
 
 /// Those who see every write of a pass, whatever its window, and what narrows that further.
@@ -83,13 +95,13 @@ impl Batch {
         taken
     }
 
-    /// Reads some writes from `first` on, of which there must be one, and says how many.
+    /// Reads the first of some writes, of which there must be one, and says how many.
     ///
     /// The batch is replaced with their entries, or with those in the `window`.
     #[inline(always)]
     pub fn read<L: Lane>(
         &mut self,
-        (writes, first): (&Writes, usize),
+        (writes, Range { start: first, mut end }): (&Writes, Range<usize>),
         (simd, tiling, window): (Simd, &Tiling, Option<&Range<u64>>),
         Onlookers { checksum, observer, outliers, sieve, ranges }: &mut Onlookers,
     ) -> Result<usize, BadInput> {
@@ -97,7 +109,6 @@ impl Batch {
         if self.words.len() < components {
             *self = Batch::with_room(components);
         }
-        let mut end = tiling.layout().count(writes.cells);
         if sieve.as_ref().is_some_and(|sieve| sieve.skips_outside) {
             end = end.min(first + batch_writes(components));
             let onlookers = (checksum.as_deref_mut(), observer.as_mut().and_then(|it| it.sampler.as_mut()));
@@ -108,7 +119,7 @@ impl Batch {
         #[cfg(target_arch = "x86_64")]
         if let Some(window) = window.filter(|_| size_of::<L>() == 4 && observer.is_none() && sieve.is_none())
             && let Some(count) =
-                self.read_window((writes, first), (tiling, window, *ranges), checksum.as_deref_mut())
+                self.read_window((writes, first..end), (tiling, window, *ranges), checksum.as_deref_mut())
         {
             return self.count_outliers(outliers).map(|()| count);
         }
@@ -206,13 +217,13 @@ impl Batch {
     #[inline(always)]
     fn read_window(
         &mut self,
-        (writes, first): (&Writes, usize),
+        (writes, some): (&Writes, Range<usize>),
         (tiling, window, ranges): (&Tiling, &Range<u64>, Option<&[Range<u64>]>),
         checksum: Option<&mut Checksum>,
     ) -> Option<usize> {
         let begins_group = checksum.as_ref().is_none_or(|it| it.rest_of_group() == 0);
         let flat = super::x86::Flat::of(writes, tiling).filter(|_| begins_group)?;
-        let some = first..tiling.layout().count(writes.cells).min(first + 32 * BATCH);
+        let some = some.start..some.end.min(some.start + 32 * BATCH);
         let to = (&mut cast_slice_mut(&mut self.cells)[..3 * BATCH], cast_slice_mut(&mut self.places));
         let offsets = [window.start, window.end].map(|position| position / tiling.layout().ranks() as u64);
         let (count, kept) = flat.read_window((some, offsets), ranges, checksum, to);

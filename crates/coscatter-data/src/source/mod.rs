@@ -25,8 +25,10 @@ mod radix;
 mod refiner;
 mod replay;
 mod rotation;
+mod routing;
 mod scan;
 mod sieve;
+mod slices;
 mod stager;
 mod stripes;
 #[cfg(test)]
@@ -44,7 +46,7 @@ pub(crate) use stager::Stager;
 pub(crate) use unbundler::Unbundler;
 
 use super::flow::accumulators::Accumulators;
-use super::flow::context::{Context, QUANTUM};
+use super::flow::context::Context;
 use super::flow::error::ExchangeError;
 use super::flow::gateway;
 use super::flow::inbox::Turn;
@@ -53,7 +55,7 @@ use super::flow::outbox::Outbox;
 use super::flow::pattern_version::PatternVersion;
 use super::flow::tally::{Step, Tally, is_wide};
 use crate::combine::Accumulator;
-use crate::plan::{Bucket, Bundling, Exponents, Sample, Sampler};
+use crate::plan::{Bundling, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use bundler::Bundler;
 use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
@@ -101,7 +103,7 @@ pub(crate) struct Kept {
     unbundler_buffers: Vec<Buffer>,
     /// By [`Part`].
     claims: [Claims; 3],
-    cutter: Cutter,
+    cutters: Vec<Cutter>,
     neighbourhood: Neighbourhood,
     experience: Experience,
     forecast: Forecast,
@@ -126,7 +128,8 @@ struct Lot {
 pub(crate) struct Source {
     input: Option<Box<dyn Input>>,
     round: Round,
-    observer: Observer,
+    /// By thread, for as long as anything is left to find out.
+    observers: Vec<Observer>,
     /// The next write of the scan, while there is one.
     scanned: Option<usize>,
     /// Of writes that are made on demand, the first chunk stands for all.
@@ -147,7 +150,8 @@ pub(crate) struct Source {
     /// It takes the partitioner's place if the plan has zones.
     bundler: Option<Box<Bundler>>,
     pool: Pool,
-    cutter: Cutter,
+    /// By thread.
+    cutters: Vec<Cutter>,
     lender: Lender,
     lot: Option<Lot>,
     /// What the last lot has left for later, since the sums of a moved tile must go first.
@@ -164,12 +168,12 @@ impl Source {
         pattern: Option<(Arc<Order>, bool)>,
         (region, kept): (Arc<Region>, &mut Kept),
     ) -> Source {
-        let Kept { buffers, leftovers, claims, cutter, neighbourhood, experience, forecast, .. } = kept;
+        let Kept { buffers, leftovers, claims, cutters, neighbourhood, experience, forecast, .. } = kept;
         let (job_config, spec) = (&context.settings.job_config, &context.spec);
         let round = if input.is_read_once() { forecast::ROUND } else { round };
         let expected = input.expected_values();
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
-        let pool_bytes = job_config.staging_bytes().min(region.bytes());
+        let pool_bytes = context.pool_bytes().min(region.bytes());
         let room = Room::new(context, if region.may_free_pages() { pool_bytes } else { 0 });
         let picked =
             pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
@@ -193,7 +197,7 @@ impl Source {
             (false, true) => Supply::OnDemand,
             (false, false) => Supply::Arrays,
         };
-        let is_plain = reader.is_none() && pattern.is_none() && pool_bytes == job_config.staging_bytes();
+        let is_plain = reader.is_none() && pattern.is_none() && pool_bytes == context.pool_bytes();
         let claim =
             if is_plain { halves::claim(context, (values, supply), *experience) } else { Claim::Whole };
         let takes_all = claim.bundling() == Bundling::Refused;
@@ -225,7 +229,7 @@ impl Source {
             binades: expected.map(|_| input::binades(input.writes().values)),
             input: Some(input),
             round,
-            observer,
+            observers: vec![observer; context.threads_for(values)],
             scanned: is_scanned.then_some(0),
             source_report: None,
             is_early,
@@ -243,7 +247,7 @@ impl Source {
                 (page_entries, values),
                 (claims[part as usize].clone(), context.neighbours().len()),
             ),
-            cutter: std::mem::take(cutter),
+            cutters: std::mem::take(cutters),
             lender: Lender::new(context),
             lot: None,
             rest: None,
@@ -267,9 +271,9 @@ impl Source {
         link_is_fast: bool,
     ) -> Result<bool, ExchangeError> {
         if let (Some(first), Some(input)) = (self.scanned, &self.input) {
-            self.scanned = scan::scan((context, self.round), (&input.writes(), first), &mut self.observer)?;
+            self.scanned = scan::scan((context, self.round), (&input.writes(), first), &mut self.observers)?;
             if let Partitioner::Passes(passes) = &mut self.partitioner {
-                passes.scanned = self.observer.exponents;
+                passes.scanned = self.observers[0].exponents;
             }
             return Ok(self.scanned.is_some() || self.finish_reading(context, 0)?);
         }
@@ -303,7 +307,8 @@ impl Source {
             if self.own.has_moved() && self.rest.is_none() && lot.next == 0 {
                 self.rest = self.own.drain_into(context, (&mut self.pool, accumulators), &mut lot.staged);
             }
-            self.route(context, accumulators, &mut lot)?;
+            let tools = (&mut self.pool, &mut self.cutters, accumulators);
+            lot.next += routing::route(context, tools, &lot.staged.spans[lot.next..], &mut lot.routed)?;
             if lot.next == lot.staged.spans.len() {
                 // Should a plan move anything after all, the lot will need as many pages again.
                 self.is_early = self.is_early
@@ -345,18 +350,14 @@ impl Source {
             let tools = &mut bundler::Tools { pool: &mut self.pool, lender: &mut self.lender, outbox, tally };
             return bundler.work((context, zones), &input.writes(), tools);
         }
-        let mut observer = Some(&mut self.observer).filter(|it| !self.has_found || it.sampler.is_some());
+        let observers = &mut self.observers[..];
         let (pool, stats) = (&mut self.pool, &mut outbox.stats);
         match (&mut self.partitioner, &mut self.reader) {
-            (Partitioner::Passes(it), None) => it.work(link, (input, observer, None), (pool, stats)),
+            (Partitioner::Passes(it), None) => it.work(link, (input, observers, None), (pool, stats)),
             (Partitioner::Passes(it), Some(reader)) => loop {
                 let (worked, staged) = it.work(
                     link,
-                    (
-                        &mut reader.over(context, input, (&mut self.own, accumulators)),
-                        observer.as_deref_mut(),
-                        None,
-                    ),
+                    (&mut reader.over(context, input, (&mut self.own, accumulators)), observers, None),
                     (pool, stats),
                 )?;
                 stats.writes = (it.written + self.own.values) as u64;
@@ -369,7 +370,7 @@ impl Source {
             },
             (Partitioner::Replay(it, _), _) => it.scatter(
                 context,
-                (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
+                (input.writes().values, observers.first_mut().and_then(|it| it.exponents.as_mut())),
                 (&mut self.own, accumulators),
                 (pool, stats),
             ),
@@ -398,13 +399,18 @@ impl Source {
         let mut page_entries = self.pool.page_entries() as usize;
         if let Some(zones) = &context.zones {
             let buffers = passes.swap_buffers(Vec::new());
-            self.bundler = Some(Box::new(Bundler::new(context, zones, passes.scanned, buffers)));
-            page_entries = zoning::page_entries(context, zones.all.len() + zones.shape.width);
+            let threads;
+            (threads, page_entries) = zoning::threads_and_page_entries(
+                context,
+                passes.written,
+                zones.all.len() + zones.shape.width,
+            );
+            self.bundler = Some(Box::new(Bundler::new(context, zones, passes.scanned, (buffers, threads))));
         } else if part == Part::Front {
             passes.halve();
             page_entries = radix::BUFFER_ENTRIES.max(page_entries / 2);
         }
-        let place = (region.clone(), context.settings.job_config.staging_bytes(), part);
+        let place = (region.clone(), context.pool_bytes(), part);
         let readers = (kept.claims[part as usize].clone(), context.neighbours().len());
         self.pool = Pool::new(place, (page_entries, passes.written), readers);
         self.claim = if part == Part::Front { Claim::Front } else { Claim::Whole };
@@ -413,7 +419,7 @@ impl Source {
 
     /// Gives up the memory of the back of the pool, if it does not need that. Says how much it is.
     pub fn cede_back(&mut self, context: &Context, region: &Region) -> usize {
-        let back = Part::Back.of(context.settings.job_config.staging_bytes());
+        let back = Part::Back.of(context.pool_bytes());
         if self.claim != Claim::Front || !region.may_free_pages() || region.limit(back.start).is_err() {
             return 0;
         }
@@ -435,8 +441,9 @@ impl Source {
     fn finish_reading(&mut self, context: &Context, until: u32) -> Result<bool, BadInput> {
         let is_first = !std::mem::replace(&mut self.has_found, true);
         if let Some(input) = self.input.as_deref().filter(|_| is_first) {
-            let (writes, Observer { sampler: mut taken, exponents }) =
-                (input.writes(), std::mem::take(&mut self.observer));
+            let (writes, threads) = (input.writes(), self.observers.len());
+            let Observer { sampler: mut taken, exponents } =
+                Observer::unite(std::mem::take(&mut self.observers));
             if taken.is_none()
                 && !self.is_early
                 && let Some(passes) = self.partitioner.passes()
@@ -446,9 +453,11 @@ impl Source {
                 input::sample((&writes, all), &context.routes.tiling, taken.as_mut())?;
             }
             let is_open = input.is_read_once() && self.partitioner.passes().is_some_and(Passes::is_reading);
-            if is_open {
-                self.observer.sampler.clone_from(&taken);
-                taken = taken.map(|seen| self.forecast.complete(context.routes.tiling.layout(), seen));
+            if let Some(seen) = taken.take_if(|_| is_open) {
+                let observer = |sampler| Observer { sampler: Some(sampler), exponents: None };
+                self.observers =
+                    Vec::from_iter((1..threads).map(|_| seen.blank()).chain([seen.clone()]).map(observer));
+                taken = Some(self.forecast.complete(context.routes.tiling.layout(), seen));
             }
             let mut sample = match &self.partitioner {
                 _ if self.is_early => None,
@@ -476,7 +485,9 @@ impl Source {
         if let Some(passes) = self.partitioner.passes().filter(|_| was_read_once) {
             self.experience.last_read_once = passes.written;
         }
-        if let Some(whole) = self.observer.sampler.take_if(|_| self.input.is_none()) {
+        if self.input.is_none()
+            && let Some(whole) = Observer::unite(std::mem::take(&mut self.observers)).sampler
+        {
             self.forecast.note(context.routes.tiling.layout(), whole);
         }
         Ok(is_first)
@@ -506,52 +517,6 @@ impl Source {
             lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
             (lot.next, lot.thin, lot.has_left) = (0, None, false);
         }
-    }
-
-    /// Routes one quantum of tiles.
-    fn route(
-        &mut self,
-        context: &Context,
-        accumulators: &mut Accumulators,
-        lot: &mut Lot,
-    ) -> Result<(), ExchangeError> {
-        let (mut effort, mut buckets, mut cut) = (0, Vec::<Bucket>::new(), Vec::new());
-        while let Some(first) = lot.staged.spans.get(lot.next).filter(|_| effort < QUANTUM) {
-            // A scalding tile is combined a part at a time, so that heartbeats are answered meanwhile.
-            let rest =
-                lot.staged.spans[lot.next..].iter().take(16 * QUANTUM / self.pool.page_entries() as usize);
-            let count = rest.take_while(|span| span.position == first.position).count();
-            let spans = &lot.staged.spans[lot.next..][..count];
-            let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
-            (lot.next, effort) = (lot.next + count, effort + 64);
-            self.pool.prefetch(&lot.staged.spans[lot.next..]);
-            buckets.clear();
-            buckets.extend(context.routes.buckets(spans[0].position));
-            // A coarse partition's tiles were read from the pool, where a replaced process may find anything.
-            if buckets.is_empty() {
-                return Err(Malformed("a staged entry lies in no block").into());
-            }
-            if buckets[0].is_thin() {
-                spans
-                    .iter()
-                    .for_each(|&span| buckets::cut_thin(context, &mut self.pool, span, &mut lot.routed));
-                effort += entries / 8;
-                continue;
-            }
-            let width = buckets.iter().map(|bucket| bucket.width).sum();
-            let stays = matches!(buckets[..], [only] if only.merger == context.me());
-            if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
-                self.cutter.combine(context, (&mut self.pool, accumulators), (&buckets, spans), &mut cut)?;
-                effort += entries;
-            } else {
-                self.cutter.cut(context, &mut self.pool, &buckets, spans, &mut cut);
-                effort += if buckets.len() == 1 { 0 } else { entries };
-            }
-            let merger =
-                |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;
-            lot.routed.extend(cut.drain(..).map(|span| (span, merger(&span))));
-        }
-        Ok(())
     }
 
     /// Chooses the ways, and tells the tally what each relay, each merger and each owner has to expect.
@@ -638,7 +603,7 @@ impl Source {
     pub fn end(mut self, kept: &mut Kept) {
         let buffers =
             self.bundler.map_or_else(|| self.partitioner.swap_buffers(Vec::new()), |it| it.into_buffers());
-        (kept.buffers, kept.neighbourhood, kept.cutter) = (buffers, self.neighbourhood, self.cutter);
+        (kept.buffers, kept.neighbourhood, kept.cutters) = (buffers, self.neighbourhood, self.cutters);
         self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
         (kept.experience, kept.forecast) = (self.experience, self.forecast);
         self.pool.keep_claims(&mut kept.claims);

@@ -221,7 +221,7 @@ fn partition<const BYTES: usize>(
                 for ((place, value), entry) in places.iter_mut().zip(&mut words).zip(entries) {
                     (*place, *value) = (entry.word.min(last as u64), answer.word(entry.slot));
                 }
-                let taken = radix.put(pool, &places[..count], &words[..count]);
+                let taken = radix.put(&mut pool.pages(), &places[..count], &words[..count]);
                 extent.split_off(taken as u32);
                 has_room = taken == count;
             }

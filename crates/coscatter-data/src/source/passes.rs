@@ -14,19 +14,18 @@
 //! leaves at most one sweep open.
 
 use super::checksum::Checksum;
-use super::input::{Batch, Observer, Onlookers};
+use super::input::Observer;
 use super::pool::Pool;
-use super::radix::{self, BUFFER_ENTRIES, Buffer, MOST_PAGE_ENTRIES, PARTITION_BYTES, Radix};
+use super::radix::{self, BUFFER_ENTRIES, Buffer, MOST_PAGE_ENTRIES, PARTITION_BYTES, Partitions, Radix};
 use super::refiner::{self, Refiner};
 use super::rotation::{self, Rotation};
-use super::scan;
 use super::sieve::Sieve;
+use super::slices::{self, Filters, Slices};
 use crate::flow::context::{Context, PASS_SHARE, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Served, Span};
 use crate::plan::{Exponents, Lane};
 use coscatter_base::{BadInput, Input, Next, Stats, Writes};
-use coscatter_os::cpu::with_simd;
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a fifteenth of what a write costs otherwise. An input of more pools streams.
@@ -63,9 +62,8 @@ pub(super) enum Supply {
 struct Pass {
     window: Range<u32>,
     streams: bool,
-    /// The writes of earlier chunks, and those that have been read of the chunk in hand.
-    earlier: usize,
-    read: usize,
+    /// They have no checksums if it should be the only pass.
+    slices: Slices,
     has_last_chunk: bool,
     /// The entries that have been put since pages were last given up.
     held: usize,
@@ -74,17 +72,13 @@ struct Pass {
     /// Whether it is giving up its pages, and whether those are its last.
     is_emptying: bool,
     has_ended: bool,
-    /// None if it should be the only pass.
-    checksum: Option<Checksum>,
-    outliers_left: usize,
 }
 
 pub(super) struct Passes {
-    radix: Radix,
+    partitions: Partitions,
     refiner: Refiner,
     /// The most spans in a lot of coarse partitions.
     most_spans: usize,
-    batch: Box<Batch>,
     /// The most entries that a pass should expect, and the most sweeps that it can take.
     capacity: usize,
     widest: u32,
@@ -99,8 +93,8 @@ pub(super) struct Passes {
     rotation: Option<Rotation>,
     until: u32,
     count: u64,
-    /// That of the first pass, with its count. Were a later one to read anything else, writes would be doubled or dropped.
-    checksum: Option<(Checksum, usize)>,
+    /// Those of the first pass, with its count. Were a later one to read anything else, writes would be doubled or dropped.
+    checksums: Option<(Vec<Checksum>, usize)>,
 }
 
 impl Passes {
@@ -139,13 +133,18 @@ impl Passes {
         let paged = if is_on_demand { values.max(capacity) } else { values };
         let share = (paged as u64 / (u64::from(sweeps) * sweep_partitions))
             .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
-        let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
-        let (batch, pass, left) = (Batch::new(), None, values);
+        let most = widest as usize * sweep_partitions as usize;
+        let bytes = (most * radix::CURSOR_BYTES).max(most.min(radix::MOST_CACHED_BUFFERS) * PARTITION_BYTES);
+        let threads = match context.is_gather || radix.is_coarse() {
+            true => 1,
+            false => slices::threads(context, values, bytes, share as usize / 4),
+        };
+        let page_entries = page_entries.min(share as usize / 4 / threads).max(BUFFER_ENTRIES);
+        let (pass, left) = (None, values);
         let passes = Passes {
-            radix,
+            partitions: Partitions::new(radix, threads),
             refiner: Refiner::default(),
             most_spans,
-            batch,
             capacity,
             widest,
             left,
@@ -156,7 +155,7 @@ impl Passes {
             rotation: None,
             until: 0,
             count: 0,
-            checksum: None,
+            checksums: None,
         };
         (passes, 1 << page_entries.ilog2())
     }
@@ -182,7 +181,7 @@ impl Passes {
     }
 
     pub fn is_coarse(&self) -> bool {
-        self.radix.is_coarse()
+        self.partitions.is_coarse()
     }
 
     /// None if it must wait for the plan. While it `is_observed`, there can be none before it gives up pages.
@@ -194,13 +193,13 @@ impl Passes {
     ) -> Result<Option<Pass>, BadInput> {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
         // Coarse partitions take twice the passes, which cost less than the bytes that streaming would add.
-        let most = (MOST_POOLS * self.capacity) << u32::from(self.radix.is_coarse());
+        let most = (MOST_POOLS * self.capacity) << u32::from(self.partitions.is_coarse());
         let (is_long, is_once) = (self.written > most, self.supply == Supply::Once);
         let passes = self.left.div_ceil(self.capacity.max(1)).clamp(1, u32::MAX as usize) as u32;
         let may_stream =
             !is_observed && (is_long || (!overlaps && passes > 1 && !context.repeats_all_over()));
         let may_rotate = overlaps
-            && !(is_observed || is_long || context.is_gather || self.radix.is_coarse())
+            && !(is_observed || is_long || context.is_gather || self.partitions.is_coarse())
             && self.supply == Supply::Arrays
             && context.peers >= rotation::FEWEST_PEERS;
         if (may_stream || may_rotate) && !context.is_planned {
@@ -229,7 +228,7 @@ impl Passes {
         let window =
             self.rotation.as_ref().map_or(start..start + width.min(self.widest), |it| it.sweeps.clone());
         let streams = streams && self.rotation.is_none();
-        self.radix.begin(&window, |tile| context.reader(tile));
+        self.partitions.begin(&window, |tile| context.reader(tile));
         self.count += 1;
         let is_whole = self.count == 1 && window.end == context.sweeps() && self.rotation.is_none();
         debug_assert!(is_whole || !is_once, "an input that is read once has a partition for each sweep");
@@ -237,15 +236,12 @@ impl Passes {
         Ok(Some(Pass {
             window,
             streams: streams || is_once,
-            earlier: 0,
-            read: 0,
+            slices: Slices::new(context, self.partitions.threads(), self.scanned, !is_only && !is_once),
             has_last_chunk: self.supply == Supply::Arrays,
             held: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
-            checksum: (!is_only && !is_once).then(Checksum::default),
-            outliers_left: scan::most_outliers(context),
         }))
     }
 
@@ -267,7 +263,7 @@ impl Passes {
     pub fn work(
         &mut self,
         (context, link_is_fast): (&Context, bool),
-        (input, observer, sieve): (&mut dyn Input, Option<&mut Observer>, Option<&mut Sieve>),
+        (input, observers, sieve): (&mut dyn Input, &mut [Observer], Option<&mut Sieve>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), ExchangeError> {
         let writes = &input.writes();
@@ -280,7 +276,7 @@ impl Passes {
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
         if let Some(pass) = self.pass.as_ref().filter(|pass| pass.is_stalled) {
             // A slow link leaves time to wait for half of the pages that it still needs. So the last step, which the link awaits, is short.
-            let read = ((pass.earlier + pass.read) * context.spec.components as usize).max(1);
+            let read = (pass.slices.read * context.spec.components as usize).max(1);
             let needed = pass.held as f64 * (self.written.saturating_sub(read) as f64 / read as f64);
             let is_short = pool.free_pages() * (pool.page_entries() as usize) < needed as usize / 2;
             if pool.is_refilling() || (overlaps && !pass.streams && is_short && pool.lent_extents() > 0) {
@@ -288,30 +284,28 @@ impl Passes {
             }
         }
         if self.pass.is_none() {
-            self.pass = self.begin((context, writes), overlaps, observer.is_some())?;
+            self.pass = self.begin((context, writes), overlaps, !observers.is_empty())?;
         }
         let Some(mut pass) = self.pass.take() else { return Ok((false, None)) };
-        let before = (pass.read, pass.held);
+        let before = (pass.slices.read, pass.held);
         let read = if context.routes.tiling.is_narrow() { Self::read::<u32> } else { Self::read::<u64> };
-        let has_read_all = read(self, context, (writes, observer, sieve), pool, &mut pass);
-        radix::finish_writing();
-        let (has_used_up, has_read) =
-            (has_read_all.map_err(|bad| bad.after(pass.earlier))?, pass.read != before.0);
+        let has_used_up = read(self, context, (writes, observers, sieve), pool, &mut pass)?;
+        let has_read = pass.slices.read != before.0;
         let has_read_all = has_used_up && pass.has_last_chunk;
         let has_moved_on = has_used_up && !has_read_all && self.move_on(context, input, &mut pass)?;
         (stats.writes, stats.passes) = (self.written as u64, self.count);
-        if self.radix.is_coarse() {
+        if self.partitions.is_coarse() {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
-        let checksum = pass.checksum.map(|sum| (sum, pass.earlier + pass.read));
-        if has_read_all && checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
+        let checksums = has_read_all.then(|| pass.slices.checksums()).flatten();
+        if checksums.is_some_and(|sums| *self.checksums.get_or_insert_with(|| sums.clone()) != sums) {
             return Err(BadInput::Changed.into());
         }
-        pass.has_ended = has_read_all && self.radix.close(pool);
+        pass.has_ended = has_read_all && self.partitions.close(pool);
         // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
-        let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
+        let overflows = (has_read_all || pass.slices.is_stalled()) && pool.lent_extents() == 0;
         // Coarse partitions free half of their pages as they are refined, so the pool need keep none for the next lot.
-        let is_due = pass.held >= if self.radix.is_coarse() { self.capacity } else { self.capacity / 2 };
+        let is_due = pass.held >= if self.partitions.is_coarse() { self.capacity } else { self.capacity / 2 };
         // A rotation's windows were measured beforehand, and its ranges cut across the partitions.
         pass.streams |= overflows && !pass.has_ended && self.rotation.is_some();
         if pass.has_ended {
@@ -325,7 +319,7 @@ impl Passes {
         }
         let (is_emptying, worked) =
             (pass.is_emptying, overflows || has_read || has_moved_on || before.1 != pass.held);
-        pass.is_stalled = !self.batch.is_empty();
+        pass.is_stalled = pass.slices.is_stalled();
         self.pass = Some(pass);
         Ok((
             worked || is_emptying,
@@ -347,10 +341,10 @@ impl Passes {
             Next::Chunk | Next::End => {}
         }
         input.writes().check_lengths(layout)?;
-        (pass.earlier, pass.read, pass.has_last_chunk) = (pass.earlier + pass.read, 0, next == Next::End);
+        (pass.slices.earlier, pass.has_last_chunk) = (pass.slices.read, next == Next::End);
         if self.count == 1 {
             let expected = input.expected_values().filter(|_| next != Next::End).unwrap_or(0);
-            self.written = expected.max(pass.earlier * layout.components() as usize);
+            self.written = expected.max(pass.slices.read * layout.components() as usize);
             self.left = self.written;
         }
         Ok(true)
@@ -360,41 +354,33 @@ impl Passes {
     fn read<L: Lane>(
         &mut self,
         context: &Context,
-        (writes, observer, sieve): (&Writes, Option<&mut Observer>, Option<&mut Sieve>),
+        (writes, observers, sieve): (&Writes, &mut [Observer], Option<&mut Sieve>),
         pool: &mut Pool,
         pass: &mut Pass,
     ) -> Result<bool, BadInput> {
-        let (tiling, layout) = (&context.routes.tiling, context.routes.tiling.layout());
         let ranges = self.rotation.as_ref().map(Rotation::cells);
         let is_part = pass.window != (0..context.sweeps()) || ranges.is_some();
-        let window = is_part.then(|| tiling.positions(&pass.window));
-        let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
-        let (writes, count) = (&Writes { values, ..*writes }, layout.count(writes.cells));
-        let end = pass.read + (2 * QUANTUM).div_ceil(layout.components() as usize);
-        let outliers = self.scanned.zip(Some(&mut pass.outliers_left));
-        let onlookers =
-            &mut Onlookers { checksum: pass.checksum.as_mut(), observer, outliers, sieve, ranges };
-        loop {
-            pass.held += self.batch.offer::<L>(|positions, words| self.radix.put(pool, positions, words));
-            if !self.batch.is_empty() || pass.read >= end.min(count) {
-                return Ok(self.batch.is_empty() && pass.read == count);
-            }
-            pass.read += with_simd(
-                #[inline(always)]
-                |simd| self.batch.read::<L>((writes, pass.read), (simd, tiling, window.as_ref()), onlookers),
-            )?;
-        }
+        let window = is_part.then(|| context.routes.tiling.positions(&pass.window));
+        let (put, is_used_up) = pass.slices.read::<L>(
+            (context, writes, 2 * QUANTUM),
+            Filters { window, ranges, observers, sieve },
+            (pool, &mut self.partitions, &|radix, pages, positions, words| {
+                radix.put(pages, positions, words)
+            }),
+        )?;
+        pass.held += put;
+        Ok(is_used_up)
     }
 
     /// Keeps the first sweeps of the window, as many as should fit if the rest of the input is like what has been read.
     fn narrow(&mut self, context: &Context, pool: &mut Pool, pass: &mut Pass) {
         let (tiling, start) = (&context.routes.tiling, pass.window.start);
         let mut counts = vec![0; pass.window.len()];
-        for (position, entries) in self.radix.counts(pool) {
+        for (position, entries) in self.partitions.counts(pool) {
             counts[(tiling.sweep(position) - start) as usize] += entries;
         }
         let held = counts.iter().sum::<usize>() as f64;
-        let (read, writes) = (pass.earlier + pass.read, self.written / context.spec.components as usize);
+        let (read, writes) = (pass.slices.read, self.written / context.spec.components as usize);
         let mut room = held * PASS_SHARE * read as f64 / writes.max(read) as f64;
         let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
             room -= entries as f64;
@@ -402,8 +388,8 @@ impl Passes {
         });
         pass.window.end = match fit.count() as u32 {
             // Nothing vouches for what it has read, so it keeps none of that, and begins again for the checksum's sake.
-            _ if pass.checksum.is_none() => {
-                (pass.read, pass.checksum) = (0, Some(Checksum::default()));
+            _ if pass.slices.checksums().is_none() => {
+                pass.slices = Slices::new(context, self.partitions.threads(), self.scanned, true);
                 start
             }
             0 if self.count > 1 => {
@@ -414,23 +400,23 @@ impl Passes {
             fit => start + fit,
         };
         let window = tiling.positions(&pass.window);
-        for span in self.radix.take(pool, window.end) {
+        for span in self.partitions.take(pool, window.end) {
             pool.release(span.extent);
         }
-        self.radix.truncate(window.end);
-        let retain = if tiling.is_narrow() { Batch::retain::<u32> } else { Batch::retain::<u64> };
-        retain(&mut self.batch, &window);
+        self.partitions.truncate(window.end);
+        let retain = if tiling.is_narrow() { Slices::retain::<u32> } else { Slices::retain::<u64> };
+        retain(&mut pass.slices, &window);
     }
 
     /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
     fn give_up(&mut self, (context, link_is_fast): (&Context, bool), pool: &mut Pool) -> Option<Staged> {
         let (tiling, pass) = (&context.routes.tiling, self.pass.as_mut()?);
-        let spans = match self.radix.is_coarse() {
-            false => self.radix.take(pool, tiling.positions(&pass.window).start),
+        let spans = match self.partitions.is_coarse() {
+            false => self.partitions.take(pool, tiling.positions(&pass.window).start),
             true if pool.lent_extents() > self.most_spans => return None,
             true => match self.refiner.take(
                 (tiling, refiner::crowd(context, link_is_fast)),
-                (&mut self.radix, pool),
+                (self.partitions.first(), pool),
                 self.most_spans,
             ) {
                 Some(spans) => spans,
@@ -439,7 +425,8 @@ impl Passes {
         };
         // A changed input can make a streaming pass find more than there is, before its checksum shows that.
         self.left = self.left.saturating_sub(spans.iter().map(Span::values).sum());
-        let next = self.radix.first_filled(pool).map(|(positions, _)| tiling.sweep(positions.start));
+        let next =
+            self.partitions.first().first_filled(pool).map(|(positions, _)| tiling.sweep(positions.start));
         pass.is_emptying = next.is_some();
         if pass.has_ended {
             self.rotation.take_if(|rotation| !rotation.advance() || self.left == 0);
@@ -452,6 +439,6 @@ impl Passes {
 
     /// Lends the write-combining buffers after the last pass, or takes them back.
     pub fn swap_buffers(&mut self, buffers: Vec<Buffer>) -> Vec<Buffer> {
-        std::mem::replace(&mut self.radix.buffers, buffers)
+        std::mem::replace(&mut self.partitions.first().buffers, buffers)
     }
 }

@@ -3,9 +3,13 @@
 //! Invariant: each entry of a page in use is either held by the source or lent to one reader. A lent entry is
 //! never written, and a page is used again only when all its entries have come back.
 
+mod filling;
+
+pub(super) use filling::{Pages, finish_writing};
+
 use super::stripes::{Claims, Stripes};
-use crate::combine::{Accumulator, Entry};
-use crate::flow::message::{Extent, Span};
+use crate::combine::Entry;
+use crate::flow::message::Extent;
 use coscatter_os::{HUGE_PAGE_BYTES, Region, cpu};
 use std::io;
 use std::ops::Range;
@@ -271,31 +275,11 @@ impl Pool {
         (self.used_pages << self.shift) * size_of::<Entry>()
     }
 
-    /// Starts to fetch the first of some spans that the source holds.
-    pub fn prefetch(&mut self, spans: &[Span]) {
-        if let Some(span) = spans.first() {
-            Accumulator::prefetch(self.entries(span.extent));
-        }
-    }
-
     /// Starts to fetch room that is about to be written.
     #[inline(always)]
     pub fn prefetch_all(&self, Extent { start, len }: Extent) {
         let bytes = start as usize * size_of::<Entry>()..(start + len) as usize * size_of::<Entry>();
         bytes.step_by(64).for_each(|at| cpu::prefetch::<u8>(self.region.as_ptr(), at));
-    }
-
-    /// Starts to fetch as much room as `written` took: behind it and, if it began a page, in one that will soon be begun.
-    #[inline(always)]
-    pub fn prefetch_after(&self, written: Extent) {
-        const PAGES_AHEAD: usize = 4;
-        let (start, end) = (written.start as usize, (written.start + written.len) as usize);
-        let fresh = start.is_multiple_of(1 << self.shift).then_some(start + (PAGES_AHEAD << self.shift));
-        for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
-            for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
-                cpu::prefetch::<u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
-            }
-        }
     }
 
     /// Its first entry.

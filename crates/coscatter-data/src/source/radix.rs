@@ -7,8 +7,11 @@
 //! second entry there, for its position. The `refiner` sorts them by tile.
 
 mod bundles;
+mod partitions;
 
-use super::pool::Pool;
+pub(super) use partitions::Partitions;
+
+use super::pool::{Pages, Pool};
 use crate::combine::Entry;
 use crate::flow::message::{Extent, Span};
 use crate::plan::{Lane, Tiling};
@@ -24,8 +27,9 @@ pub(super) const MOST_PARTITIONS: usize = 1 << 20;
 pub(super) const MOST_CACHED_BUFFERS: usize = 1024;
 /// Longer pages would only waste more of the last of each partition.
 pub(super) const MOST_PAGE_ENTRIES: usize = 2048;
-/// What a partition takes beside its pages.
-pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>() + size_of::<Chain>();
+/// What a partition takes beside its pages: with a buffer, and without.
+pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + CURSOR_BYTES;
+pub(super) const CURSOR_BYTES: usize = size_of::<u32>() + size_of::<Chain>();
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -40,7 +44,7 @@ struct Chain {
     reader: u32,
 }
 
-pub(super) struct Radix {
+pub(in crate::source) struct Radix {
     shift: u32,
     first_tile: u64,
     /// The tiles and the partitions of a sweep, and the logarithm of the tiles in a partition.
@@ -114,7 +118,7 @@ impl Radix {
 
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
     #[inline(never)]
-    pub fn put<L: Lane>(&mut self, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
+    pub fn put<L: Lane>(&mut self, pool: &mut Pages, positions: &[L], words: &[u64]) -> usize {
         let Some(&first) = positions.first() else { return 0 };
         with_simd(
             #[inline(always)]
@@ -153,7 +157,7 @@ impl Radix {
     fn put_with_positions<L: Lane>(
         &mut self,
         simd: Simd,
-        pool: &mut Pool,
+        pool: &mut Pages,
         positions: &[L],
         words: &[u64],
     ) -> usize {
@@ -175,7 +179,7 @@ impl Radix {
 
     /// [`put`](Self::put) for entries of one tile, as sorted input has them. None waits for the cursor of the one before.
     #[inline(always)]
-    fn append<L: Lane>(&mut self, simd: Simd, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
+    fn append<L: Lane>(&mut self, simd: Simd, pool: &mut Pages, positions: &[L], words: &[u64]) -> usize {
         let partition = ((positions[0].into() >> self.shift) - self.first_tile) as usize;
         let (mask, mut taken) = ((1 << self.shift) - 1, 0);
         while taken < positions.len() {
@@ -201,7 +205,7 @@ impl Radix {
     unsafe fn scatter(
         &mut self,
         simd: Simd,
-        pool: &mut Pool,
+        pool: &mut Pages,
         entries: impl ExactSizeIterator<Item = (usize, Entry)>,
     ) -> usize {
         let (cursors, buffers, count) = (self.cursors.as_mut_ptr(), self.buffers.as_mut_ptr(), entries.len());
@@ -228,7 +232,12 @@ impl Radix {
     /// # Safety
     /// The positions lie in the window.
     #[inline(always)]
-    unsafe fn scatter_to_pages<L: Lane>(&mut self, pool: &mut Pool, positions: &[L], words: &[u64]) -> usize {
+    unsafe fn scatter_to_pages<L: Lane>(
+        &mut self,
+        pool: &mut Pages,
+        positions: &[L],
+        words: &[u64],
+    ) -> usize {
         let (shift, words) = (self.shift & 31, &words[..positions.len()]);
         let cursors = self.cursors.as_mut_ptr().wrapping_sub(self.first_tile as usize);
         let (mask, page_mask, pages) = ((1 << shift) - 1, pool.page_entries() - 1, pool.as_ptr());
@@ -254,7 +263,7 @@ impl Radix {
 
     /// Empties a full buffer into its page. Without a page, it drops the last entry instead, and says so with false.
     #[inline(always)]
-    fn flush(&mut self, simd: Simd, pool: &mut Pool, partition: usize) -> bool {
+    fn flush(&mut self, simd: Simd, pool: &mut Pages, partition: usize) -> bool {
         let (cursor, len) = (&mut self.cursors[partition], BUFFER_ENTRIES as u32);
         let Some(start) = self.chains[partition].extend(pool, *cursor - len) else {
             *cursor -= 1;
@@ -275,17 +284,12 @@ impl Radix {
         for ((cursor, chain), Buffer(buffer)) in self.cursors.iter_mut().zip(&mut self.chains).zip(buffers) {
             let len = *cursor % BUFFER_ENTRIES as u32;
             if len > 0 {
-                let Some(start) = chain.extend(pool, *cursor - len) else { return false };
+                let Some(start) = chain.extend(&mut pool.pages(), *cursor - len) else { return false };
                 pool.entries(Extent { start, len }).copy_from_slice(&buffer[..len as usize]);
                 (*cursor, chain.tail) = (start, len);
             }
         }
         true
-    }
-
-    /// The position of each partition, and its entries in pages.
-    pub fn counts(&self, pool: &Pool) -> impl Iterator<Item = (u64, usize)> {
-        (0..self.chains.len()).map(|partition| (self.start(partition), self.count(pool, partition)))
     }
 
     fn count(&self, pool: &Pool, partition: usize) -> usize {
@@ -336,19 +340,12 @@ impl Radix {
         }
         (*cursor, chain.tail) = (end + buffered, 0);
     }
-
-    /// Ends the window at the sweep that begins at position `end`. The pages beyond it must have been taken.
-    pub fn truncate(&mut self, end: u64) {
-        let partitions = self.partition(end);
-        self.cursors.truncate(partitions);
-        self.chains.truncate(partitions);
-    }
 }
 
 impl Chain {
     /// Where the entries go that follow those up to `end`: there, or in a new page.
     #[inline(always)]
-    fn extend(&mut self, pool: &mut Pool, end: u32) -> Option<u32> {
+    fn extend(&mut self, pool: &mut Pages, end: u32) -> Option<u32> {
         if end & (pool.page_entries() - 1) != 0 {
             return Some(end);
         }
@@ -380,13 +377,4 @@ fn write_lines(simd: Simd, Buffer(from): &Buffer, to: &mut [Entry], bypasses_cac
         (Simd::Avx2, true) => stream!(_mm256_stream_si256),
         _ => to.copy_from_slice(from),
     }
-}
-
-/// Orders the stores that bypass the cache, which no fence of the language does. It ends every quantum, too.
-pub(super) fn finish_writing() {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has the instruction.
-    unsafe {
-        std::arch::x86_64::_mm_sfence()
-    };
 }

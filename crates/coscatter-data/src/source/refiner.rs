@@ -64,7 +64,7 @@ impl Refiner {
             radix.take_first(pool, most, &mut self.pages);
             self.writes.clear();
             for (at, page) in self.pages.iter().enumerate() {
-                pool.prefetch(&self.pages[at + 1..]);
+                pool.pages().prefetch(&self.pages[at + 1..]);
                 // Shared memory is never trusted with an index, not even our own.
                 let read = |&[entry, at]: &[Entry; 2]| {
                     (at.word.max(positions.start).min(positions.end - 1), entry.word)
@@ -83,16 +83,21 @@ impl Refiner {
             let (mut rewriter, mut thin) = (Rewriter::new(&self.pages), 0);
             for (owner, end) in (0..).map(Rank).zip(self.ends.iter().map(|&end| end as usize)) {
                 let entries = self.thin[std::mem::replace(&mut thin, end)..end].as_flattened();
-                rewriter.write(pool, Tiling::THIN | tiling.position(owner, first), entries, &mut spans);
+                rewriter.write(
+                    &mut pool.pages(),
+                    Tiling::THIN | tiling.position(owner, first),
+                    entries,
+                    &mut spans,
+                );
             }
             let thin_spans = spans.len();
             for tile in self.sort.sort(&self.writes, shift).chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
                 let start = tile[0].0 >> shift << shift;
                 self.entries.clear();
                 self.entries.extend(tile.iter().map(|&(at, word)| Entry { slot: (at - start) as u16, word }));
-                rewriter.write(pool, start, &self.entries, &mut spans);
+                rewriter.write(&mut pool.pages(), start, &self.entries, &mut spans);
             }
-            rewriter.release(pool);
+            rewriter.release(&mut pool.pages());
             self.most_made = made + thin.min(more) + spans.len() - thin_spans;
         }
         // A crowded partition was sorted a part at a time.

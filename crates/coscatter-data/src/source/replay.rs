@@ -289,7 +289,8 @@ impl Replay {
             let ((owner, offset), done) = (tiling.place(position), lot.split.len());
             let part =
                 |nth: usize| Bucket { position: (nth * width) as u64, width, owner, offset, merger: owner };
-            self.cutter.cut(context, pool, &Vec::from_iter((0..parts).map(part)), &spans, &mut lot.split);
+            let tile = (&Vec::from_iter((0..parts).map(part))[..], &spans[..]);
+            self.cutter.cut(context, (&mut pool.pages(), true), tile, &mut lot.split);
             lot.split[done..]
                 .iter_mut()
                 .for_each(|span| span.position = tiling.position(owner, offset + span.position));

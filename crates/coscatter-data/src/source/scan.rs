@@ -40,16 +40,22 @@ pub(super) fn glance(values: Values) -> Exponents {
     exponents
 }
 
-/// Shows `observer` a quantum of the writes, from `first` on. Gives the first of the next quantum, if any is left.
+/// Shows each of the `observers` a quantum of the writes, from `first` on. Gives the first of the rest, if any is left.
 pub(super) fn scan(
     (context, round): (&Context, Round),
     (writes, first): (&Writes, usize),
-    observer: &mut Observer,
+    observers: &mut [Observer],
 ) -> Result<Option<usize>, BadInput> {
     let (tiling, count) = (&context.routes.tiling, context.routes.tiling.layout().count(writes.cells));
-    let end = count.min(first + 2 * QUANTUM);
-    input::sample((writes, first..end), tiling, observer.sampler.as_mut())?;
-    if let Some(exponents) = observer.exponents.as_mut().filter(|_| end == count) {
+    let end = count.min(first + 2 * QUANTUM * observers.len());
+    let part = (end - first).div_ceil(observers.len());
+    let mut jobs =
+        Vec::from_iter((0..).zip(&mut *observers).map(|(nth, it)| (first + nth * part, it, Ok(()))));
+    context.crew.each(&mut jobs, |(start, observer, outcome)| {
+        *outcome = input::sample((writes, *start..end.min(*start + part)), tiling, observer.sampler.as_mut());
+    });
+    jobs.into_iter().try_for_each(|(_, _, outcome)| outcome)?;
+    if let Some(exponents) = observers[0].exponents.as_mut().filter(|_| end == count) {
         let (values, salt) = (writes.values.shape().1, mix(mix(round.0) ^ u64::from(context.me().0)));
         let stride = longest_stride(context).min((values / FEWEST_STRIDES) as u64).max(1);
         let places =

@@ -61,7 +61,7 @@ impl Stager {
         let may_start_early =
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let values = values / context.unit_values;
-        let pool_bytes = job_config.staging_bytes().min(region.bytes());
+        let pool_bytes = context.pool_bytes().min(region.bytes());
         region.lift_limit();
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
@@ -102,7 +102,7 @@ impl Stager {
         self.pool.prefault();
         let skips_outside = arrays.skips_outside();
         let (first_index, (cells, block, output)) = (arrays.first_index(), arrays.parts());
-        super::radix::finish_writing();
+        super::pool::finish_writing();
         if self.pool.lent_extents() == 0 && !self.output.is_whole() {
             let fill = if self.value_bytes == 8 { Output::fill::<8> } else { Output::fill::<4> };
             fill(&mut self.output, &mut self.pool, output.bytes());
@@ -129,7 +129,7 @@ impl Stager {
                     value_bytes: self.value_bytes,
                     ..Sieve::default()
                 };
-                let from = (&mut Indices(writes) as _, self.observer.as_mut(), Some(&mut sieve));
+                let from = (&mut Indices(writes) as _, self.observer.as_mut_slice(), Some(&mut sieve));
                 let outcome = passes.work((context, conditions.link_is_fast), from, to)?;
                 sieve.answer(&[]);
                 outcome

@@ -3,7 +3,7 @@
 use super::buckets::has_many_repeats;
 use super::checksum::Checksum;
 use super::input::{Batch, Onlookers};
-use super::pool::Pool;
+use super::pool::{self, Pool};
 use super::radix::{self, Radix};
 use super::refiner::Refiner;
 use super::stripes::Claims;
@@ -70,14 +70,14 @@ fn check_passes<L: Lane>(ranks: u64) {
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
                 let how = (simd, &tiling, Some(&window));
-                read += batch.read::<L>((&writes, read), how, &mut Default::default()).unwrap();
+                read += batch.read::<L>((&writes, read..cells.len()), how, &mut Default::default()).unwrap();
             } else {
-                radix::finish_writing();
+                pool::finish_writing();
                 collect(&tiling, &mut radix, &mut pool, &mut found);
             }
-            batch.offer::<L>(|positions, words| radix.put(&mut pool, positions, words));
+            batch.offer::<L>(|positions, words| radix.put(&mut pool.pages(), positions, words));
         }
-        radix::finish_writing();
+        pool::finish_writing();
         collect(&tiling, &mut radix, &mut pool, &mut found);
         while !radix.close(&mut pool) {
             assert!(ranks > 4, "the pool has a page for each partition");
@@ -102,8 +102,12 @@ fn a_short_index_is_refused_exactly_if_it_lies_outside_the_layout() {
         for (indices, index) in [(Cells::U32(&all), i64::from(edge)), signed] {
             let writes = Writes { cells: indices, values: Values::U32(&all), first_index };
             let read = if tiling.is_narrow() { Batch::read::<u32> } else { Batch::read::<u64> };
-            let found =
-                read(&mut Batch::new(), (&writes, 0), (Simd::Plain, &tiling, None), &mut Default::default());
+            let found = read(
+                &mut Batch::new(),
+                (&writes, 0..100),
+                (Simd::Plain, &tiling, None),
+                &mut Default::default(),
+            );
             match (0..cells as i64).contains(&(index - first_index as i64)) {
                 true => assert_eq!(found.unwrap(), 100),
                 false => {
@@ -144,7 +148,7 @@ fn read_all(
         let writes = Writes { cells, values: values[widths / 4], first_index };
         while read < wide.len() {
             let onlookers = &mut Onlookers { checksum: Some(&mut checksum), ..Default::default() };
-            read += batch.read::<u32>((&writes, read), (simd, tiling, window), onlookers)?;
+            read += batch.read::<u32>((&writes, read..wide.len()), (simd, tiling, window), onlookers)?;
             batch.offer::<u32>(|positions, words| {
                 found.extend(positions.iter().copied().zip(words.iter().copied()));
                 words.len()
@@ -196,7 +200,7 @@ fn a_tile_is_combined_only_if_that_leaves_under_a_third_of_its_entries() {
             }
             spans.push(Span { position: 0, extent });
         }
-        has_many_repeats(&mut pool, &spans, 1 << 16)
+        has_many_repeats(&mut pool.pages(), &spans, 1 << 16)
     };
     assert!(has_many(|_| 7) && has_many(|n| mix(n) % 4000) && has_many(|n| n / 4));
     assert!(!has_many(mix) && !has_many(|n| n / 2) && !has_many(|n| if n % 2 == 0 { 7 } else { mix(n) }));

@@ -2,6 +2,7 @@
 
 use super::pool::{Part, Pool};
 use super::radix::{BUFFER_ENTRIES, MOST_CACHED_BUFFERS, MOST_PAGE_ENTRIES, PARTITION_BYTES};
+use super::slices;
 use crate::flow::budget;
 use crate::flow::context::Context;
 use crate::plan::ZoneShape;
@@ -29,9 +30,15 @@ pub(crate) fn shape(context: &Context) -> Option<ZoneShape> {
     (room_a_page(context, open_pages) >= BUFFER_ENTRIES).then_some(shape)
 }
 
-/// The size of the pages in half of the pool, for so many partitions.
-pub(super) fn page_entries(context: &Context, partitions: usize) -> usize {
-    1 << room_a_page(context, partitions).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2()
+/// How many threads put so many `values` into so many `partitions` in half of the pool, and the size of its pages.
+pub(super) fn threads_and_page_entries(
+    context: &Context,
+    values: usize,
+    partitions: usize,
+) -> (usize, usize) {
+    let room = room_a_page(context, partitions);
+    let threads = slices::threads(context, values, partitions * PARTITION_BYTES, room);
+    (threads, 1 << (room / threads).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
 }
 
 /// Each reader's stripe may lose a page too.

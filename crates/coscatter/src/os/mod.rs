@@ -17,3 +17,4 @@ pub(crate) mod stack;
 pub(crate) mod tcp;
 pub(crate) mod threads;
 pub(crate) mod user;
+pub(crate) mod workers;

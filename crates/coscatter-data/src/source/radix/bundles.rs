@@ -5,9 +5,9 @@
 
 use super::{BUFFER_ENTRIES, Buffer, Chain, Radix};
 use crate::combine::Entry;
-use crate::flow::message::{BUNDLE_WRITES, Bundle, Span};
+use crate::flow::message::{BUNDLE_WRITES, Bundle};
 use crate::plan::{Lane, Zones};
-use crate::source::pool::Pool;
+use crate::source::pool::{Pages, Pool};
 use bytemuck::Zeroable;
 use coscatter_os::cpu::{Simd, with_simd};
 
@@ -41,7 +41,7 @@ impl Radix {
     #[inline(never)]
     pub fn bundle<L: Lane>(
         &mut self,
-        pool: &mut Pool,
+        pool: &mut Pages,
         (zones, most): (&Zones, usize),
         (positions, words): (&[L], &[u64]),
     ) -> usize {
@@ -79,7 +79,7 @@ impl Radix {
 
     /// Empties a zone's buffer into its page, as one bundle. False if there is no page.
     #[inline(always)]
-    fn seal(&mut self, simd: Simd, pool: &mut Pool, zone: usize) -> bool {
+    fn seal(&mut self, simd: Simd, pool: &mut Pages, zone: usize) -> bool {
         let (cursor, count) = (self.cursors[zone], self.buffered(zone));
         bytemuck::cast_mut::<_, Bundle>(&mut self.buffers[zone]).count = count as u8;
         self.cursors[zone] = cursor - count + BUFFER_ENTRIES as u32;
@@ -88,12 +88,8 @@ impl Radix {
 
     /// [`close`](Self::close) for bundles.
     pub fn seal_all(&mut self, pool: &mut Pool) -> bool {
-        (0..self.cursors.len()).all(|zone| self.buffered(zone) == 0 || self.seal(Simd::Plain, pool, zone))
-    }
-
-    /// Gives up all the pages of one partition.
-    pub fn take_one(&mut self, pool: &mut Pool, partition: usize, spans: &mut Vec<Span>) {
-        self.take_of(partition, pool, usize::MAX, spans);
+        (0..self.cursors.len())
+            .all(|zone| self.buffered(zone) == 0 || self.seal(Simd::Plain, &mut pool.pages(), zone))
     }
 
     /// Takes the writes of `bundles` into the `width` partitions from `first` on, until the pool has no page for one.
@@ -102,7 +98,7 @@ impl Radix {
     #[inline(never)]
     pub fn unbundle(
         &mut self,
-        pool: &mut Pool,
+        pool: &mut Pages,
         [first, width]: [usize; 2],
         (bundles, next): (&[Bundle], &mut (usize, usize)),
     ) -> usize {

@@ -80,6 +80,9 @@ pub struct Config {
     pub keep: u32,
     /// `COSCATTER_SIMD`: the vector instructions that the whole process uses from the join on. Default: the best.
     pub simd: Option<Simd>,
+    /// `COSCATTER_THREADS`: how many threads work on a round, as far as the budget has room for them.
+    /// Default: `OMP_NUM_THREADS` or 1, but no more than the rank's share of its host's cores.
+    pub threads: Option<usize>,
     /// `COSCATTER_TIMEOUT`: how long a rank may be silent before a round is refused. Default: 10 s.
     pub timeout: Duration,
     /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take, or stand still while it fetches blocks. Default: 300 s.
@@ -104,6 +107,8 @@ pub struct Config {
     /// If they are not, the job can split. Default: none.
     pub lost: Option<coscatter_base::LostStores>,
     pub(crate) planted: Option<Bug>,
+    /// What `OMP_NUM_THREADS` asks for at its outermost level.
+    pub(crate) openmp_threads: Option<usize>,
     /// What `job` was in the environment.
     inherited_job: String,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
@@ -153,6 +158,7 @@ impl Default for Config {
             budget_bytes: 256 << 20,
             keep: 4,
             simd: None,
+            threads: None,
             timeout: Duration::from_secs(10),
             join_timeout: Duration::from_secs(300),
             deadline: None,
@@ -162,6 +168,7 @@ impl Default for Config {
             resize: false,
             lost: None,
             planted: None,
+            openmp_threads: None,
             inherited_job: String::new(),
             held_port: None,
             unknown_place: None,
@@ -242,6 +249,8 @@ impl Config {
                 None => config.set(name, value)?,
             }
         }
+        config.openmp_threads =
+            as_text.get("OMP_NUM_THREADS").and_then(|it| it.split(',').next()?.trim().parse().ok());
         config.inherited_job = config.job.clone();
         config.is_durability_inherited = has("COSCATTER_DURABILITY");
         if config.is_stored() {
@@ -352,6 +361,8 @@ impl Config {
             refuse("COSCATTER_BUDGET", &problem)
         } else if !(2..=JobConfig::MAX_KEEP).contains(&keep) {
             refuse("COSCATTER_KEEP", &format!("is {keep}, but must be from 2 to {}", JobConfig::MAX_KEEP))
+        } else if self.threads == Some(0) {
+            refuse("COSCATTER_THREADS", "is 0, but a rank needs at least 1")
         } else if self.job.len() > MAX_NAME_BYTES {
             refuse("COSCATTER_JOB", &format!("is too long; an id has up to {MAX_NAME_BYTES} bytes"))
         } else if !TIMEOUTS.contains(&timeout) {
@@ -403,6 +414,7 @@ impl fmt::Debug for Config {
             .field("budget_bytes", &self.budget_bytes)
             .field("keep", &self.keep)
             .field("simd", &self.simd)
+            .field("threads", &self.threads)
             .field("timeout", &self.timeout)
             .field("join_timeout", &self.join_timeout)
             .field("deadline", &self.deadline)

@@ -15,6 +15,11 @@ pub(super) fn of_host(ranks_on_host: usize) -> usize {
     shared_out([usable, allowed, online], ranks_on_host)
 }
 
+/// A rank's share of them, if the host has so many.
+pub(super) fn of_rank(ranks_on_host: usize) -> usize {
+    (of_host(ranks_on_host) / ranks_on_host.max(1)).max(1)
+}
+
 /// A rank that is bound to no more than its share of the machine takes it that a launcher has given each rank its own.
 /// A quota, which leaves fewer cores usable than are allowed, is for all of them.
 fn shared_out([usable, allowed, online]: [usize; 3], ranks: usize) -> usize {

@@ -21,7 +21,7 @@ use crate::error::{Error, Result};
 use crate::observe::Observer;
 use crate::os::logs::Logs;
 use crate::os::stack::boxed;
-use crate::os::threads;
+use crate::os::{threads, workers};
 use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Found;
 use crate::transport::{HeldSeeds, Net, NetConfig};
@@ -138,6 +138,9 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
 
     let boot = boot(config, &settings, &net, (found, permit), (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
+    let shares_cores = config.threads.is_none();
+    let threads = config.threads.or(config.openmp_threads.map(|wanted| wanted.min(cores::of_rank(1))));
+    let crew = workers::start(threads.unwrap_or(1).clamp(1, settings.job_config.most_threads()))?;
     let moved_seeds = MovedSeeds::of(config)?;
     let (engine_requests, withdrawal) = (requests.clone(), refusal.clone());
     // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
@@ -154,13 +157,14 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             node.set_world(world, is_one_of_several);
             node.set_names_store(is_stored && names_store);
             node.set_links(links);
+            *node.crew() = crew;
             if may_resize {
                 node.allow_resize();
             }
             lost.into_iter().for_each(|stores| node.declare_lost(stores));
             beside.into_iter().for_each(|it| node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(it))));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
-            engine.moved_seeds = moved_seeds;
+            (engine.moved_seeds, engine.shares_cores) = (moved_seeds, shares_cores);
             engine.use_contacts();
             withdrawal.into_iter().for_each(|error| engine.withdraw(Duration::ZERO, *error));
             engine.inherit_leases();
