@@ -124,15 +124,7 @@ pub fn prefetch_far<T>(start: *const T, at: usize) {
 #[inline(always)]
 pub fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
     const AHEAD: usize = 512;
-    for at in now.step_by(64 / size_of::<T>()) {
-        let address = all.as_ptr().wrapping_add(at + AHEAD);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: as in `prefetch`.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(address.cast());
-        }
-        let _ = address;
-    }
+    now.step_by(64 / size_of::<T>()).for_each(|at| prefetch_far(all.as_ptr(), at + AHEAD));
 }
 
 /// Sets each item of `out` to the `item` of its position, with stores that pass the cache and so need not read memory first.
