@@ -265,10 +265,10 @@ impl JobConfig {
         self.share(FLIGHT)
     }
 
-    /// How much each of so many peers may have sent to a rank unasked, and not seen taken. More would only wait outside the cache.
+    /// How much each of so many peers may have sent to a rank unasked, and not seen taken.
     pub fn credit_bytes(&self, peers: usize, has_long_turns: bool) -> usize {
         let ceded = if has_long_turns { self.long_turn_bytes() } else { 0 };
-        (self.share(CREDIT).saturating_sub(ceded) / peers).clamp(4 << 10, 2 << 20)
+        (self.share(CREDIT).saturating_sub(ceded) / peers).max(4 << 10)
     }
 
     /// The most that a connection's turn asks room for at once. The outbox then holds others, to go on with meanwhile.

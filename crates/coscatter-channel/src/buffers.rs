@@ -186,6 +186,20 @@ impl Payload {
         self.bytes.extend_from_slice(bytes);
     }
 
+    /// Appends so many bytes of any value, which are written later.
+    ///
+    /// # Panics
+    /// If there is no room for them.
+    pub fn skip(&mut self, bytes: usize) {
+        assert!(bytes <= self.capacity() - self.len(), "a payload keeps to its capacity");
+        let len = self.len() + bytes;
+        match self.arena {
+            // SAFETY: `grow` has written every byte of a slab.
+            Some(_) => unsafe { self.bytes.set_len(len) },
+            None => self.bytes.resize(len, 0),
+        }
+    }
+
     /// Forgets its bytes, and keeps its capacity.
     pub fn clear(&mut self) {
         self.bytes.clear();

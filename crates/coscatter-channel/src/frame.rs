@@ -4,10 +4,12 @@ use super::clock::Wait;
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_base::codec::checksum;
 use coscatter_base::{Incarnation, Malformed, Rank};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The size of every frame's header.
 pub const HEADER_BYTES: usize = 60;
+const PAYLOAD_SUM: Range<usize> = HEADER_BYTES - 8..HEADER_BYTES - 4;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The units and the bits of mantissa with which one byte holds a wait of up to a minute, and any link's bytes a second.
 const WAIT_US: Minifloat = Minifloat { unit: 128, bits: 4 };
@@ -38,6 +40,18 @@ pub struct Frame {
     pub header: [u8; HEADER_BYTES],
     /// The payload.
     pub payload: Bytes,
+    sum: Sum,
+}
+
+/// Stands for the checksum of a payload that its link is to compute, on whichever thread writes it.
+pub(super) const SUM_TO_COME: u32 = 0;
+
+/// What is known of the payload's checksum in the header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sum {
+    ToCome,
+    Unchecked,
+    Checked,
 }
 
 /// How a link should queue a frame.
@@ -52,6 +66,34 @@ pub struct Urgency {
 }
 
 impl Frame {
+    /// One that has come over a link, and may be damaged.
+    pub fn new(header: [u8; HEADER_BYTES], payload: Bytes) -> Frame {
+        Frame { header, payload, sum: Sum::Unchecked }
+    }
+
+    /// Completes its header. This must come before it is written.
+    pub fn seal(&mut self) {
+        if self.sum == Sum::ToCome {
+            self.header[PAYLOAD_SUM].copy_from_slice(&checksum(&self.payload).to_le_bytes());
+            self.seal_header();
+            self.sum = Sum::Unchecked;
+        }
+    }
+
+    fn seal_header(&mut self) {
+        let (fields, sum) = self.header.split_at_mut(HEADER_BYTES - 4);
+        sum.copy_from_slice(&checksum(fields).to_le_bytes());
+    }
+
+    fn has_its_payload(&self) -> bool {
+        self.sum != Sum::Unchecked || self.header[PAYLOAD_SUM] == checksum(&self.payload).to_le_bytes()
+    }
+
+    /// The same frame, whose channel need not read the payload again if that is intact. It must not be changed afterwards.
+    pub fn checked(self) -> Frame {
+        Frame { sum: if self.has_its_payload() { Sum::Checked } else { self.sum }, ..self }
+    }
+
     /// The length of the payload that follows `header`. After an error the link must be closed.
     pub fn payload_bytes(header: &[u8; HEADER_BYTES]) -> Result<usize, Malformed> {
         let (fields, mut sum) = header.split_at(HEADER_BYTES - 4);
@@ -165,9 +207,10 @@ impl Header {
         {
             out.put_u32_le(field);
         }
-        let sum = checksum(&header[..HEADER_BYTES - 4]);
-        header[HEADER_BYTES - 4..].copy_from_slice(&sum.to_le_bytes());
-        Frame { header, payload }
+        let sum = if self.payload_sum == SUM_TO_COME { Sum::ToCome } else { Sum::Unchecked };
+        let mut frame = Frame { header, payload, sum };
+        frame.seal_header();
+        frame
     }
 
     /// The header of a frame whose every byte is intact.
@@ -195,7 +238,7 @@ impl Header {
             clock_us: rest.get_u32_le(),
             payload_sum: rest.get_u32_le(),
         };
-        let intact = length == frame.payload.len() && checksum(&frame.payload) == header.payload_sum;
+        let intact = length == frame.payload.len() && frame.has_its_payload();
         if intact { Ok(header) } else { Err(Malformed("damaged frame")) }
     }
 }

@@ -13,7 +13,7 @@ use super::Channels;
 use super::backlog::{Backlog, Receipt, Timing};
 use super::clock::Wait;
 use super::frame::Way;
-use super::frame::{HEADER_BYTES, Header, Kind};
+use super::frame::{HEADER_BYTES, Header, Kind, SUM_TO_COME};
 use super::inlet::{self, Inlet};
 use super::lull::Lull;
 use super::outlet::Outlet;
@@ -21,7 +21,6 @@ use super::peer::{Lane, Peer, Unacked};
 use super::receipts::Receipts;
 use super::window::{FRAGMENT_BYTES, OPEN_S, PACKET_BYTES, Trip};
 use bytes::Bytes;
-use coscatter_base::codec::checksum;
 use coscatter_base::{Host, Rank, Time};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -394,7 +393,7 @@ impl Channels {
             backlog.held.push_front((payload.split_off(length), eager));
             throttle.kept_bytes += HEADER_BYTES;
         }
-        let (paced, sum) = (HEADER_BYTES + payload.len(), checksum(&payload));
+        let (paced, sum) = (HEADER_BYTES + payload.len(), SUM_TO_COME);
         backlog.in_flight += paced;
         let place = throttle.outlet.send(now, paced);
         throttle.enlist(to, backlog);

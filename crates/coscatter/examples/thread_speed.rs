@@ -19,13 +19,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (rank, block) = (world.rank() as u64, cells / world.size() as u64);
     let aim: &dyn Fn(u64, u64) -> u64 = match words.first().map(String::as_str) {
         Some("calm") => &|_, random| random % cells,
-        Some("storm") => &|nth, random| if mix(nth) % 10 < 3 { cells / 3 + random % cells.div_ceil(1000) } else { random % cells },
+        Some("storm") => &|nth, random| {
+            if mix(nth) % 10 < 3 { cells / 3 + random % cells.div_ceil(1000) } else { random % cells }
+        },
         Some("local") => &|nth, random| (rank * block + nth * block / writes + random % 64) % cells,
         _ => return Err("usage: thread_speed calm|storm|local WRITES CELLS [COMPONENTS]".into()),
     };
     let random = |nth: u64| mix(rank << 40 | nth);
     let indices = Vec::from_iter((0..writes).map(|nth| aim(nth, random(nth)) as u32));
-    let values = Vec::from_iter((0..writes * components).map(|nth| (mix(random(nth)) >> 11) as f64 / (1u64 << 53) as f64));
+    let values = Vec::from_iter(
+        (0..writes * components).map(|nth| (mix(random(nth)) >> 11) as f64 / (1u64 << 53) as f64),
+    );
     let layout = Layout::blocks(cells, world.size()).with_components(components as u32);
     let (mut times, mut digest) = (Vec::new(), 0);
     for _ in 0..STEPS {
@@ -39,7 +43,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let first = times.remove(0);
     times.sort_by(f64::total_cmp);
     if rank == 0 {
-        println!("first {first:.3} s, best {:.3}, median {:.3}, digest {digest:x}", times[0], times[times.len() / 2]);
+        println!(
+            "first {first:.3} s, best {:.3}, median {:.3}, digest {digest:x}",
+            times[0],
+            times[times.len() / 2]
+        );
     }
     Ok(world.close()?)
 }

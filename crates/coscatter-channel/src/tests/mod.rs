@@ -353,7 +353,7 @@ proptest! {
         let (mut bytes, bit) = ([&frame.header[..], &frame.payload].concat(), bit.index(8 * frame.bytes()));
         bytes[bit / 8] ^= 1 << (bit % 8);
         let (header, payload) = bytes.split_first_chunk().unwrap();
-        let damaged = Frame { header: *header, payload: Bytes::copy_from_slice(payload) };
+        let damaged = Frame::new(*header, Bytes::copy_from_slice(payload));
         prop_assert!(Header::of(&damaged).is_err());
     }
 

@@ -178,9 +178,10 @@ impl Context {
         self.link == Some(LinkSpeed::Slow) && !self.is_gather && !self.topology().has_few_peers()
     }
 
-    /// How much each peer may have sent in short messages, and not seen taken.
+    /// How much each peer may have sent in short messages, and not seen taken. More would only wait outside the caches.
     pub fn credit_bytes(&self) -> usize {
-        self.settings.job_config.credit_bytes(self.peers, self.has_long_turns())
+        let threads = if self.is_gather { 1 } else { self.crew.threads() };
+        self.settings.job_config.credit_bytes(self.peers, self.has_long_turns()).min(threads * (2 << 20))
     }
 
     /// How much of other hosts' records a merger gathers before it adds them. The last batch is added while the links are idle,

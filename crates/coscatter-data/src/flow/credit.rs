@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// What a record takes at its merger, beside its bytes, while it waits. It costs that much more credit.
 pub(crate) const WAITING_RECORD_BYTES: usize = 144;
-/// What a rank may have outstanding on a fast link, at all its peers together. It covers two milliseconds of all that a
+/// What a rank may have outstanding on a fast link for each thread, at all its peers together. It covers two milliseconds of all that a
 /// core can send. More would only wait at the mergers, and leave their caches meanwhile.
 const FAST_BYTES: usize = 2 << 20;
 /// No message costs more. A longer one saves no more packets.
@@ -48,6 +48,7 @@ pub(crate) struct Credit {
     /// The most that a message may cost.
     pub most_cost: usize,
     has_few_peers: bool,
+    fast_bytes: usize,
     /// Whether a sender that runs out can be admitted instead, and so need not ask ahead.
     has_long_turns: bool,
     accounts: BTreeMap<Rank, Account>,
@@ -62,6 +63,7 @@ impl Credit {
         // Each of few connections needs two messages in flight, and prompt credit.
         self.has_few_peers = context.topology().has_few_peers();
         self.limit = if context.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes };
+        self.fast_bytes = FAST_BYTES * context.crew.threads();
         self.has_long_turns = context.has_long_turns();
         let most = if self.has_long_turns { context.settings.job_config.ask_bytes() } else { MOST_COST };
         self.most_cost = most.min(MOST_COST).min(if self.has_few_peers { bytes / 2 } else { bytes });
@@ -73,7 +75,7 @@ impl Credit {
     }
 
     fn limit(&self, link_is_fast: bool) -> usize {
-        let share = (FAST_BYTES / self.accounts.len().max(1)).max(LEAST_FAST_BYTES);
+        let share = (self.fast_bytes / self.accounts.len().max(1)).max(LEAST_FAST_BYTES);
         if link_is_fast && !self.is_unlimited() { share.min(self.limit) } else { self.limit }
     }
 

@@ -160,7 +160,7 @@ impl Outbox {
                 1 => usize::MAX,
                 _ => context.forwarding_bytes() / 2,
             },
-            link: Link::default(),
+            link: Link { is_fast: false, is_full: false, threads: context.crew.threads() },
             balance: Balance::new(context.me()),
             dictionary: Dictionary::default(),
             stats: Stats::default(),
@@ -267,6 +267,17 @@ impl Outbox {
             self.flush_but(self.filling);
         }
         written
+    }
+
+    /// The number of the message that has had a stream's last record.
+    pub fn last_message(&self, key: (Rank, Kind)) -> u64 {
+        self.streams[&key].messages.back().expect("it has had a record").begun
+    }
+
+    /// The messages that wait, each with its number.
+    pub fn messages_mut(&mut self) -> impl Iterator<Item = (u64, &mut [u8])> {
+        let all = self.streams.values_mut().flat_map(|stream| &mut stream.messages);
+        all.map(|waiting| (waiting.begun, &mut waiting.message[..]))
     }
 
     /// The last message of a stream, or a new one, with room for a record of so many `bytes`, which costs `surcharge` more.

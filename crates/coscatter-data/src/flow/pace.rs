@@ -4,7 +4,7 @@
 const LEAST_MEAN_BYTES: [usize; 2] = [4 << 10, 16 << 10];
 /// The longest record on a slow link, where more urgent ones wait behind it, and on a fast one, where it should stay in the cache.
 const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 128 << 10];
-/// What may wait for a fast link. More would leave the cache before it is sent.
+/// What may wait for a fast link, for each thread. More would leave the cache before it is sent.
 const FAST_BACKLOG_BYTES: usize = 256 << 10;
 
 /// What the aggregator should do with its next bucket.
@@ -17,11 +17,11 @@ pub(crate) enum Pace {
     Wait,
 }
 
-#[derive(Default)]
 pub(crate) struct Link {
     pub is_fast: bool,
     /// As of the last poll.
     pub is_full: bool,
+    pub threads: usize,
 }
 
 /// The entries that wait for the link.
@@ -52,9 +52,14 @@ impl Link {
         !has_enough && backlog.bytes < backlog.limit_bytes
     }
 
+    /// Several threads need several messages each, or waking them would cost more than they do.
+    fn fast_backlog_bytes(&self) -> usize {
+        FAST_BACKLOG_BYTES * (3 * self.threads - 2)
+    }
+
     pub fn pace(&self, backlog: &Backlog) -> Pace {
         match self.is_fast {
-            true if backlog.bytes < FAST_BACKLOG_BYTES.min(backlog.limit_bytes) => Pace::Raw,
+            true if backlog.bytes < self.fast_backlog_bytes().min(backlog.limit_bytes) => Pace::Raw,
             // It is the receivers that are behind, and encoding would only give them more to do.
             true if !self.is_full && backlog.limit_bytes < usize::MAX / 2 => Pace::Wait,
             // A full outbox keeps a slow link busy while a pass ends, or while the cores are taken.

@@ -15,6 +15,8 @@ use crate::plan::{Exponents, Lane};
 use coscatter_base::{BadInput, Writes};
 use coscatter_os::cpu::with_simd;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// How many threads should partition so many `values`. Each needs so many `bytes` for that, and they share pages of so many entries.
 ///
@@ -96,7 +98,9 @@ impl Slices {
         self.cursors.iter_mut().for_each(|cursor| cursor.batch.retain::<L>(window));
     }
 
-    /// Has each thread read up to `most_values` of the chunk in hand. Gives the entries that were put, and true once all are.
+    /// Reads on in the chunk in hand, until one thread has read `most_values`. So none waits for another that has begun late.
+    ///
+    /// Gives the entries that were put, and true once all are.
     pub fn read<L: Lane>(
         &mut self,
         (context, writes, most_values): (&Context, &Writes, usize),
@@ -110,11 +114,12 @@ impl Slices {
         let (writes, &Slices { slice, earlier, outliers, .. }) = (&Writes { values, ..*writes }, &*self);
         let (chunk_end, most) =
             (earlier + layout.count(writes.cells), most_values.div_ceil(layout.components() as usize));
-        let end = self.cursors.iter().map(|it| it.next + threads * most).fold(chunk_end, usize::min);
+        let is_over = AtomicBool::new(false);
         let (mut observers, allowed) = (observers.iter_mut(), outliers.map_or(0, |(_, left)| left));
         let jobs = self.cursors.iter_mut().zip(&mut partitions.radixes);
         let mut jobs =
             Vec::from_iter(jobs.map(|(cursor, radix)| (cursor, radix, observers.next(), sieve.take())));
+        jobs.sort_by_key(|(cursor, ..)| cursor.next);
         pool.fill(&context.crew, &mut jobs, |(cursor, radix, observer, sieve), pages| {
             let Cursor { batch, next, checksum, read, put: taken, outliers_left, error } = cursor;
             (*read, *taken, *outliers_left) = (0, 0, allowed);
@@ -127,7 +132,10 @@ impl Slices {
             };
             while error.is_none() {
                 *taken += batch.offer::<L>(|positions, words| put(radix, pages, positions, words));
-                if !batch.is_empty() || *next >= end {
+                if *read >= most {
+                    is_over.store(true, Relaxed);
+                }
+                if !batch.is_empty() || *next >= chunk_end || is_over.load(Relaxed) {
                     break;
                 }
                 let slice_end = (*next | (slice - 1)) + 1;
@@ -142,7 +150,9 @@ impl Slices {
                 }
             }
         });
-        let failed = self.cursors.iter_mut().filter(|it| it.error.is_some()).min_by_key(|it| it.next);
+        // The first bad index is reported, so the threads that are behind one read on.
+        let failed = self.cursors.iter_mut().filter(|it| it.next < chunk_end);
+        let failed = failed.min_by_key(|it| (it.error != Some(BadInput::Changed), it.next));
         failed.and_then(|it| it.error.take()).map_or(Ok(()), |bad| Err(bad.after(earlier)))?;
         let all = |of: &dyn Fn(&Cursor) -> usize| self.cursors.iter().map(of).sum::<usize>();
         if let Some((_, left)) = &mut self.outliers {

@@ -72,6 +72,7 @@ impl Job {
         while let Some(action) = self.processes[pid].node.as_mut().and_then(|node| node.poll()) {
             match action {
                 Action::Send(to, mut frame, urgency) => {
+                    frame.seal();
                     self.cue(pid, if urgency.urgent { Cue::Control } else { Cue::Bulk });
                     self.frames += 1;
                     self.processes[pid].control_messages += u64::from(is_control(&frame));

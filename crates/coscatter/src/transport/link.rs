@@ -12,7 +12,7 @@ use super::queue::Queue;
 use super::reader::Reader;
 use super::socket::{Limits, Socket};
 use coscatter_base::{Incarnation, MemberInfo, Rank};
-use coscatter_channel::Payload;
+use coscatter_channel::{Buffers, Payload};
 use coscatter_core::node::Event;
 use coscatter_os::Region;
 use std::io::{self, ErrorKind};
@@ -26,8 +26,6 @@ const BETWEEN_DIALS: Duration = Duration::from_millis(50);
 /// How long a connection keeps out lesser names on its own word. Its membership check brings a member info by then, which does so for good.
 /// Without one it may be half open, and would keep out a dead process's successor whose clock is behind.
 pub(super) const NAME_LEASE: Duration = Duration::from_secs(2);
-/// About the most that a link moves each way before the next has its turn.
-const SHARE_BYTES: usize = 512 << 10;
 
 enum State {
     /// It is dialled when a frame waits.
@@ -400,12 +398,21 @@ impl Link {
         open.broken
     }
 
-    /// Writes up to the link's share, and gives the number of bytes.
-    pub fn write(&mut self) -> usize {
+    /// Whether it has so much to write, or to read, that a thread of its own would pay.
+    pub fn has_bulk_to_write(&self) -> bool {
+        matches!(&self.state, State::Open(open) if self.queue.has_large() && open.transport.writable())
+    }
+
+    pub fn has_bulk_to_read(&self) -> bool {
+        matches!(&self.state, State::Open(open) if open.reader.expects_large() && open.transport.readable())
+    }
+
+    /// Writes up to about `share_bytes`, and gives the number of bytes.
+    pub fn write(&mut self, share_bytes: usize) -> usize {
         let State::Open(open) = &mut self.state else { return 0 };
         let mut moved = 0;
-        while moved < SHARE_BYTES && !self.queue.is_empty() && !open.broken && open.transport.writable() {
-            match self.queue.write(&mut *open.transport, SHARE_BYTES - moved) {
+        while moved < share_bytes && !self.queue.is_empty() && !open.broken && open.transport.writable() {
+            match self.queue.write(&mut *open.transport, share_bytes - moved) {
                 Ok(0) => break,
                 Ok(count) => moved += count,
                 Err(_) => open.broken = true,
@@ -414,8 +421,8 @@ impl Link {
         moved
     }
 
-    /// Reads up to the link's share, and gives the number of bytes. A loss is told in its place among the frames.
-    pub fn read(&mut self, node: &dyn Directory, scratch: &mut Payload, deliver: &mut Vec<Event>) -> usize {
+    /// Tells what has become of it since the last read. This comes before the next.
+    pub fn report(&mut self, node: &dyn Directory, deliver: &mut Vec<Event>) {
         let peer = self.peer;
         if let Some(loss) = self.loss.take() {
             // The core lays a refusal on the newest member info, which may have come while we dialled the old one.
@@ -427,19 +434,29 @@ impl Link {
                 deliver.push(Event::Died(peer, incarnation));
             }
         }
-        let State::Open(open) = &mut self.state else { return 0 };
+        let State::Open(open) = &mut self.state else { return };
         deliver.extend(open.pool.take().map(|pool| Event::Pool(peer, pool)));
         deliver.extend(open.packet_bytes.take().map(Event::PacketBytes));
-        let mut moved = 0;
+    }
+
+    /// Reads up to about `share_bytes`, and gives the number of bytes. A loss is told in its place among the frames.
+    pub fn read(
+        &mut self,
+        share_bytes: usize,
+        (scratch, buffers): (&mut Payload, &Buffers),
+        deliver: &mut Vec<Event>,
+    ) -> usize {
+        let State::Open(open) = &mut self.state else { return 0 };
+        let (peer, mut moved) = (self.peer, 0);
         let error = loop {
             if !(open.broken || open.transport.readable()) {
                 open.transport.await_bytes(open.reader.missing_bytes());
                 return moved;
-            } else if moved >= SHARE_BYTES {
+            } else if moved >= share_bytes {
                 return moved;
             }
             let mut emit = |frame| deliver.push(Event::Frame(peer, frame));
-            match open.reader.read(&mut *open.transport, scratch, node.buffers(), &mut emit) {
+            match open.reader.read(&mut *open.transport, scratch, buffers, &mut emit) {
                 Ok(0) if open.broken => break ErrorKind::BrokenPipe.into(),
                 Ok(0) if open.transport.readable() => return moved,
                 Ok(count) => moved += count,

@@ -4,17 +4,15 @@ use super::acceptor::Neighbour;
 use super::context::{Context, Directory, Source};
 use super::handshake::HANDSHAKE_TIMEOUT;
 use super::link::Link;
-use super::reader::SCRATCH_BYTES;
+use super::pump::Pump;
 use super::socket::Limits;
 use coscatter_base::{JobConfig, Rank};
-use coscatter_channel::{Frame, Payload, Urgency};
+use coscatter_channel::{Frame, Urgency};
 use coscatter_core::node::Event;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{self, Ordering};
 use std::time::{Duration, Instant};
 
-/// About the most that a turn moves each way. The next turn goes on with the link whose turn it was.
-const TURN_BYTES: usize = 4 << 20;
 /// Each link may always hold this much that is expendable, so one stalled link cannot stop all probes.
 const OWN_EXPENDABLE_BYTES: usize = 512;
 /// Nobody wakes for an audit: a rank that waits for a link keeps probing it, and so takes turns.
@@ -32,9 +30,7 @@ pub(super) struct Links {
     active: Vec<usize>,
     /// By number: whether a link is missing from that list.
     rests: Vec<bool>,
-    read_cursor: usize,
-    write_cursor: usize,
-    scratch: Payload,
+    pub pump: Pump,
     relay_bytes: usize,
     /// At least the expendable bytes that wait. It is counted afresh only when it reaches `relay_bytes`.
     expendable_bound: usize,
@@ -61,9 +57,7 @@ impl Links {
             numbers: BTreeMap::new(),
             active: Vec::new(),
             rests: Vec::new(),
-            read_cursor: 0,
-            write_cursor: 0,
-            scratch: Vec::with_capacity(SCRATCH_BYTES).into(),
+            pump: Pump::default(),
             relay_bytes: job_config.relay_bytes(),
             expendable_bound: 0,
             next_audit: Instant::now(),
@@ -267,13 +261,15 @@ impl Links {
     }
 
     pub fn write(&mut self) {
-        take_turns(&self.active, &mut self.write_cursor, |number| self.all[number].write());
+        self.pump.write(&mut self.all, &self.active);
     }
 
     pub fn read(&mut self, node: &dyn Directory, deliver: &mut Vec<Event>) {
-        self.active.iter().for_each(|&number| self.all[number].prefetch(false));
-        let read = |number: usize| self.all[number].read(node, &mut self.scratch, deliver);
-        take_turns(&self.active, &mut self.read_cursor, read);
+        for &number in &self.active {
+            self.all[number].prefetch(false);
+            self.all[number].report(node, deliver);
+        }
+        self.pump.read((&mut self.all, &self.active), node.buffers(), deliver);
         self.active.retain(|&number| {
             self.rests[number] = self.all[number].is_at_rest();
             !self.rests[number]
@@ -311,18 +307,5 @@ impl Links {
 
     pub fn all_closed(&self) -> bool {
         !self.all.iter().any(Link::is_open)
-    }
-}
-
-/// Serves each link once, starting with the first from number `cursor` on, unless the turn's bytes run out first.
-fn take_turns(numbers: &[usize], cursor: &mut usize, mut serve: impl FnMut(usize) -> usize) {
-    let (earlier, later) = numbers.split_at(numbers.partition_point(|number| number < cursor));
-    let mut moved = 0;
-    for &number in later.iter().chain(earlier) {
-        if moved >= TURN_BYTES {
-            *cursor = number;
-            return;
-        }
-        moved += serve(number);
     }
 }

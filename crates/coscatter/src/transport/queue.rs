@@ -1,6 +1,7 @@
 //! The frames that wait for one link, and how they are written.
 
 use super::carrier::Transport;
+use super::reader::LARGE_BYTES;
 use coscatter_channel::{Frame, HEADER_BYTES, Urgency};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -30,6 +31,12 @@ impl Queue {
         self.begun.is_none() && self.urgent.is_empty() && self.ordinary.is_empty()
     }
 
+    /// Whether it begins with a frame that is worth a thread.
+    pub fn has_large(&self) -> bool {
+        let firsts = self.begun.iter().map(|(waiting, _)| waiting).chain(self.ordinary.iter().take(2));
+        firsts.map(|it| it.frame.payload.len()).sum::<usize>() >= LARGE_BYTES
+    }
+
     pub fn expendable_bytes(&self) -> usize {
         self.expendable_bytes
     }
@@ -44,14 +51,15 @@ impl Queue {
 
     /// Makes one write of whole frames, stopping once it has `enough` bytes. Gives the number written.
     pub fn write(&mut self, transport: &mut dyn Transport, enough: usize) -> io::Result<usize> {
-        let begun = self.begun.iter().map(|(waiting, done)| (waiting, *done));
-        let fresh = self.urgent.iter().chain(&self.ordinary).map(|waiting| (waiting, 0));
+        let begun = self.begun.iter_mut().map(|(waiting, done)| (waiting, *done));
+        let fresh = self.urgent.iter_mut().chain(&mut self.ordinary).map(|waiting| (waiting, 0));
         let mut parts = [IoSlice::new(&[]); 2 * FRAMES_A_WRITE];
         let (mut used, mut offered) = (0, 0);
         for (Waiting { frame, .. }, done) in begun.chain(fresh).take(FRAMES_A_WRITE) {
             if offered >= enough {
                 break;
             }
+            frame.seal();
             parts[used] = IoSlice::new(&frame.header[done.min(HEADER_BYTES)..]);
             parts[used + 1] = IoSlice::new(&frame.payload[done.saturating_sub(HEADER_BYTES)..]);
             used += 2;
@@ -96,7 +104,7 @@ impl Queue {
 fn a_frame_has_its_receipt_only_when_its_last_byte_is_acknowledged() {
     let (mut queue, length) = (Queue::default(), HEADER_BYTES + 40);
     for receipt in [Some(5), None, Some(7)] {
-        let frame = Frame { header: [0; HEADER_BYTES], payload: vec![0; 40].into() };
+        let frame = Frame::new([0; HEADER_BYTES], vec![0; 40].into());
         queue.push(frame, Urgency { urgent: false, expendable: false, receipt });
     }
     [length / 2, 2 * length, length / 2].into_iter().for_each(|written| queue.advance(written));

@@ -10,7 +10,7 @@ use std::io;
 /// The size of the one buffer that all links share for small frames.
 pub(super) const SCRATCH_BYTES: usize = 64 << 10;
 /// From this size on, one more system call costs less than copying a payload.
-const LARGE_BYTES: usize = 32 << 10;
+pub(super) const LARGE_BYTES: usize = 32 << 10;
 /// How far to read ahead after a large frame, when the next is likely to be large too.
 const GLANCE_BYTES: usize = 2 << 10;
 
@@ -20,16 +20,29 @@ pub(super) struct Reader {
     payload: Payload,
     /// The length of the payload being read, or between frames, of the last one.
     length: usize,
+    /// Since the last large one began.
+    small_frames: u8,
 }
 
 impl Reader {
     pub fn new() -> Reader {
-        Reader { header: [0; HEADER_BYTES], header_bytes: 0, payload: Payload::default(), length: 0 }
+        Reader {
+            header: [0; HEADER_BYTES],
+            header_bytes: 0,
+            payload: Payload::default(),
+            length: 0,
+            small_frames: u8::MAX,
+        }
     }
 
     /// What has yet to come of the payload that it is in the middle of.
     pub fn missing_bytes(&self) -> usize {
         if self.header_bytes == HEADER_BYTES { self.length - self.payload.len() } else { 0 }
+    }
+
+    /// Whether large frames have lately come.
+    pub fn expects_large(&self) -> bool {
+        self.small_frames < 4
     }
 
     /// Makes one read, and passes on the frames that it completes. Gives the number of bytes read.
@@ -69,6 +82,8 @@ impl Reader {
                     break;
                 }
                 self.length = Frame::payload_bytes(&self.header).map_err(io::Error::other)?;
+                self.small_frames =
+                    if self.length < LARGE_BYTES { self.small_frames.saturating_add(1) } else { 0 };
                 self.payload = buffers.take(self.length);
             } else {
                 (piece, bytes) = bytes.split_at(bytes.len().min(self.length - self.payload.len()));
@@ -82,7 +97,7 @@ impl Reader {
     fn emit_if_whole(&mut self, emit: &mut impl FnMut(Frame)) {
         if self.payload.len() == self.length {
             self.header_bytes = 0;
-            emit(Frame { header: self.header, payload: std::mem::take(&mut self.payload).freeze() });
+            emit(Frame::new(self.header, std::mem::take(&mut self.payload).freeze()).checked());
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Invariant: a lap's records are made before any later lap's, but for streamed ones, which a merger takes at once.
 //! So what the oldest open lap of the whole job lacks never waits behind anything, and credit cannot deadlock.
 
+mod copies;
 mod held;
 mod record;
 
@@ -18,6 +19,7 @@ use crate::flow::inbox::{Inbox, Inboxes, Turn};
 use crate::flow::message::{Form, Header, Stage};
 use crate::flow::outbox::Outbox;
 use crate::flow::pace::Pace;
+use copies::Copies;
 use coscatter_base::Malformed;
 use held::{Held, Sums};
 use record::{Encoder, Job};
@@ -45,8 +47,21 @@ impl Aggregator {
         context: &Context,
         (outbox, inboxes, accumulators): (&mut Outbox, &mut Inboxes, &mut Accumulators),
     ) -> Result<bool, ExchangeError> {
+        let mut copies = Copies::default();
+        let worked = self.make_records(context, (outbox, inboxes, accumulators), &mut copies);
+        // Even after an error, no message may leave with a gap.
+        copies.make(context, outbox, inboxes)?;
+        worked
+    }
+
+    fn make_records(
+        &mut self,
+        context: &Context,
+        (outbox, inboxes, accumulators): (&mut Outbox, &mut Inboxes, &mut Accumulators),
+        copies: &mut Copies,
+    ) -> Result<bool, ExchangeError> {
         let mut effort = 0;
-        while effort < QUANTUM && !outbox.is_full() {
+        while effort < QUANTUM * context.crew.threads() && !outbox.is_full() {
             if self.job.is_none() {
                 self.job = self.next_job(context, (outbox, inboxes, accumulators))?;
             }
@@ -73,7 +88,7 @@ impl Aggregator {
             effort += 64
                 + match job.header.form {
                     Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
-                    Form::Raw => job.copy(context, outbox, inbox)?,
+                    Form::Raw => job.copy(context, (outbox, inbox), copies)?,
                     _ => {
                         let merged = self.encoder.work(context, (outbox, inbox, accumulators), &mut job);
                         merged.inspect_err(|_| self.has_failed = true)?

@@ -1,5 +1,6 @@
 //! How the entries that a host has for a bucket become records: as they are, or merged into a run and encoded.
 
+use super::copies::{self, Copies};
 use crate::combine::{Accumulator, Entry, Run, Sorter};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
@@ -8,7 +9,6 @@ use crate::flow::error::ExchangeError;
 use crate::flow::inbox::{Inbox, Turn};
 use crate::flow::message::{Bundle, Form, Header, Stage, begin_record};
 use crate::flow::outbox::{Kind, Outbox};
-use crate::plan::Tiling;
 use coscatter_base::codec::encode;
 use coscatter_base::{Malformed, Rank};
 use coscatter_os::cpu::at_full_speed;
@@ -102,31 +102,37 @@ impl Job {
     pub fn copy(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
-        inbox: &mut Inbox,
+        (outbox, inbox): (&mut Outbox, &mut Inbox),
+        copies: &mut Copies,
     ) -> Result<usize, Malformed> {
-        let turn = self.from.1;
+        let (stage, turn) = self.from;
         let room = (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>();
         // A value and its payload take four entries of a thin bucket.
         let grain = if self.from.0 == Stage::Bundles { Bundle::ENTRIES } else { 4 };
         let count = inbox.count(turn, room / grain * grain);
         self.header.counted = count as u64;
+        let (is_put_off, mut gaps) = (Copies::are_put_off(context, count), Vec::new());
         let sent = outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {
             begin_record(out, &self.header, count * size_of::<Entry>());
             let (mut left, mut sent) = (count, 0);
+            while left > 0 && is_put_off {
+                let loan = inbox.borrow(context, turn, left)?.expect("they have been counted");
+                let (start, entries) = (out.len(), loan.entries());
+                out.skip(entries * size_of::<Entry>());
+                gaps.push((start, self.from, loan));
+                left -= entries;
+            }
             while left > 0 {
                 let entries = inbox.take(context, turn, left)?.expect("they have been counted");
-                let bytes = bytemuck::cast_slice(entries);
-                out.extend_from_slice(bytes);
-                left -= entries.len();
-                sent += match self.from.0 {
-                    Stage::Bundles => Bundle::all_in(bytes)?.iter().map(|it| usize::from(it.count)).sum(),
-                    _ => entries.len(),
-                };
+                out.extend_from_slice(bytemuck::cast_slice(entries));
+                (left, sent) = (left - entries.len(), sent + copies::writes_in((stage, turn), entries)?);
             }
             Ok(sent)
         })?;
-        outbox.stats.entries_sent += sent as u64 >> (turn.position / Tiling::THIN);
+        outbox.stats.entries_sent += sent;
+        if is_put_off {
+            copies.note(outbox.last_message(self.to), gaps);
+        }
         Ok(count)
     }
 

@@ -29,7 +29,7 @@ fn take_part(mut peer: Peer, window: usize, running: &AtomicUsize) -> [f64; 2] {
             let payload = buffer.freeze();
             black_box(checksum(&payload));
             unanswered[to].push_back(payload.clone());
-            peer.send(to as u32, Frame { header: header(0, length), payload }, ORDINARY);
+            peer.send(to as u32, Frame::new(header(0, length), payload), ORDINARY);
             (sent, bytes, worked) = (sent + 1, bytes + length, true);
         }
         peer.net.turn(&peer.member_infos, Duration::ZERO, &mut events);

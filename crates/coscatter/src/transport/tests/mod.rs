@@ -84,7 +84,7 @@ fn config(rank: u32, host: &str) -> NetConfig {
 
 /// A frame that a link accepts, whose every byte follows from `number`.
 fn frame(number: u32, length: usize) -> Frame {
-    Frame { header: header(number, length), payload: noise(number.into(), length) }
+    Frame::new(header(number, length), noise(number.into(), length))
 }
 
 fn header(number: u32, length: usize) -> [u8; HEADER_BYTES] {
