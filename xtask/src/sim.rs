@@ -39,6 +39,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --beyond-budget", cores.max(3)),
         format!("--seeds={cores} --zones"),
+        format!("--seeds={cores} --zones --threads"),
+        format!("--seeds={} --beyond-budget --threads", cores / 2),
         format!("--seeds={} --fault-mix=disaster", 50 * cores),
         format!("--seeds={} --fault-mix=duplicate-rank", 50 * cores),
         format!("--seeds={} --fault-mix=crash-in-recovery", 10 * cores),

@@ -75,6 +75,9 @@ pub struct Options {
     /// Gives every job fast links, and so many tiles and writes for its budget that most scatters are partitioned twice
     #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts", "beyond_budget"])]
     pub zones: bool,
+    /// Has most processes cut their work into jobs for several threads
+    #[arg(long)]
+    pub threads: bool,
     /// Makes most rounds of every job gathers
     #[arg(long)]
     pub gathers: bool,
@@ -212,6 +215,8 @@ pub struct Scenario {
     pub moves: Option<usize>,
     /// What the user takes the links to be. Few jobs move enough for a probe, so some are told that they are fast.
     pub links: Option<LinkSpeed>,
+    /// The most threads for which a process cuts its work into jobs. Each has from one to so many.
+    pub threads: u64,
     pub planted: Option<Bug>,
 }
 
@@ -283,6 +288,7 @@ impl Scenario {
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
             links: mix(seed ^ 2).is_multiple_of(3).then_some(LinkSpeed::Fast),
+            threads: if options.threads { 5 } else { 1 },
             planted: options.planted,
             places,
             seeds,

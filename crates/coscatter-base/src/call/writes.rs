@@ -3,6 +3,7 @@
 use super::spec::Type;
 use crate::fault::BadInput;
 use crate::layout::Layout;
+use std::ops::Range;
 
 /// Indices, in any of their types.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +59,11 @@ pub trait Input: Send {
     fn is_read_once(&self) -> bool {
         false
     }
+
+    /// If so: `count` inputs that have its writes among them, and that threads can read side by side in its place. None if it can't be cut.
+    fn parts(&self, _count: usize) -> Vec<Box<dyn Input>> {
+        Vec::new()
+    }
 }
 
 /// What follows a chunk of writes.
@@ -73,7 +79,28 @@ pub enum Next {
     End,
 }
 
-impl Writes<'_> {
+impl<'a> Writes<'a> {
+    /// Some of them, by their numbers. Each index has its values.
+    pub fn part(self, layout: &Layout, some: Range<usize>) -> Writes<'a> {
+        let [indices, values] = [layout.dimensions(), layout.components() as usize]
+            .map(|each| some.start * each..some.end * each);
+        let cells = match self.cells {
+            Cells::U32(all) => Cells::U32(&all[indices]),
+            Cells::U64(all) => Cells::U64(&all[indices]),
+            Cells::I32(all) => Cells::I32(&all[indices]),
+            Cells::I64(all) => Cells::I64(&all[indices]),
+        };
+        let values = match self.values {
+            Values::F32(all) => Values::F32(&all[values]),
+            Values::F64(all) => Values::F64(&all[values]),
+            Values::I32(all) => Values::I32(&all[values]),
+            Values::I64(all) => Values::I64(&all[values]),
+            Values::U32(all) => Values::U32(&all[values]),
+            Values::U64(all) => Values::U64(&all[values]),
+        };
+        Writes { cells, values, ..self }
+    }
+
     /// Checks that each index has its values.
     pub fn check_lengths(&self, layout: &Layout) -> Result<(), BadInput> {
         let (indices, values) = (layout.checked_count(self.cells)? as u64, self.values.shape().1 as u64);

@@ -79,6 +79,11 @@ impl Tiles {
         Tiles { spec, scale, shift, values, tables, origins, strays, terms: Vec::new() }
     }
 
+    /// Takes the terms that `other` does, so that the tables of both can be merged. No tile may be open.
+    pub fn follow(&mut self, other: &Tiles) {
+        self.scale = other.scale;
+    }
+
     /// How many tiles there are.
     pub fn count(&self) -> usize {
         self.tables.len()

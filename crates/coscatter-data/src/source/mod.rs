@@ -65,7 +65,7 @@ use forecast::Forecast;
 use halves::{Claim, Experience};
 use input::Observer;
 use lender::Lender;
-use own::{Leftovers, Own, Picked, Reader, Room};
+use own::{Leftovers, Own, Picked, Readers, Room};
 use partitioner::Partitioner;
 use passes::{Passes, Supply};
 use pool::{Part, Pool, SPANS_AHEAD};
@@ -144,7 +144,7 @@ pub(crate) struct Source {
     /// What the pool has given up to accumulators.
     pub ceded_bytes: usize,
     /// If most of an array's or a callback's writes are its own.
-    reader: Option<Box<Reader>>,
+    reader: Option<Readers>,
     partitioner: Partitioner,
     claim: Claim,
     /// It takes the partitioner's place if the plan has zones.
@@ -178,12 +178,12 @@ impl Source {
         let picked =
             pattern.as_ref().map(|(order, _)| Picked::new(context, order, &room)).unwrap_or_default();
         let reader = if pattern.is_none() {
-            Reader::new(context, (&*input, values), room.tables(), leftovers).map(Box::new)
+            Readers::new(context, (&*input, values), room.tables(), leftovers)
         } else {
             None
         };
         // A reader has no scan, and so holds up the plan. With much to send over a slow link, that costs more than it saves.
-        let is_held_by_link = |it: &Reader| {
+        let is_held_by_link = |it: &Readers| {
             experience.link_is_slow && it.expected_values(values) > Pool::capacity(pool_bytes) / 2
         };
         let reader = reader.filter(|it| expected.is_some() || !is_held_by_link(it));
@@ -362,7 +362,7 @@ impl Source {
                 )?;
                 stats.writes = (it.written + self.own.values) as u64;
                 if staged.is_some() && input.is_read_once() {
-                    reader.retire(context, &mut self.own)?;
+                    reader.retire(context, (&mut self.own, accumulators))?;
                 }
                 if reader.ends_quantum() || !worked || staged.is_some() {
                     break Ok((worked, staged));
@@ -604,7 +604,7 @@ impl Source {
         let buffers =
             self.bundler.map_or_else(|| self.partitioner.swap_buffers(Vec::new()), |it| it.into_buffers());
         (kept.buffers, kept.neighbourhood, kept.cutters) = (buffers, self.neighbourhood, self.cutters);
-        self.reader.into_iter().for_each(|reader| kept.leftovers = reader.leftovers);
+        self.reader.into_iter().for_each(|reader| kept.leftovers = reader.into_leftovers());
         (kept.experience, kept.forecast) = (self.experience, self.forecast);
         self.pool.keep_claims(&mut kept.claims);
     }

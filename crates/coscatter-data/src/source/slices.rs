@@ -116,13 +116,14 @@ impl Slices {
             (earlier + layout.count(writes.cells), most_values.div_ceil(layout.components() as usize));
         let is_over = AtomicBool::new(false);
         let (mut observers, allowed) = (observers.iter_mut(), outliers.map_or(0, |(_, left)| left));
+        self.cursors.iter_mut().for_each(|it| (it.read, it.put, it.outliers_left) = (0, 0, allowed));
         let jobs = self.cursors.iter_mut().zip(&mut partitions.radixes);
         let mut jobs =
             Vec::from_iter(jobs.map(|(cursor, radix)| (cursor, radix, observers.next(), sieve.take())));
+        jobs.retain(|(cursor, ..)| cursor.next < chunk_end || !cursor.batch.is_empty());
         jobs.sort_by_key(|(cursor, ..)| cursor.next);
         pool.fill(&context.crew, &mut jobs, |(cursor, radix, observer, sieve), pages| {
             let Cursor { batch, next, checksum, read, put: taken, outliers_left, error } = cursor;
-            (*read, *taken, *outliers_left) = (0, 0, allowed);
             let onlookers = &mut Onlookers {
                 checksum: checksum.as_mut(),
                 observer: observer.take(),

@@ -26,7 +26,7 @@ use coscatter_base::{Finish, HostName, Incarnation, MemberInfo, Permit, Rank, Ro
 use coscatter_control::{Offer, Reply};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
-use coscatter_os::Region;
+use coscatter_os::{Crew, Region};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -241,8 +241,10 @@ impl Job {
             estimates: true,
             planted: scenario.planted,
         };
+        let entropy = boot.entropy;
         let mut node = Box::new(Node::new(settings, boot));
         node.set_links(scenario.links);
+        *node.crew() = Crew::new(1 + (entropy % scenario.threads) as usize, None);
         if self.may_resize {
             node.allow_resize();
         }

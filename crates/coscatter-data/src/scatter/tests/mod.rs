@@ -10,6 +10,7 @@ mod long_inputs;
 mod on_demand;
 mod passes;
 mod rare_values;
+mod threads;
 mod turns;
 mod views;
 mod zones;

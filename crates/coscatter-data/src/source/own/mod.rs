@@ -8,9 +8,11 @@
 
 mod picked;
 mod reader;
+mod readers;
 
 pub(super) use picked::Picked;
-pub(super) use reader::{Leftovers, Reader};
+pub(super) use reader::Leftovers;
+pub(super) use readers::Readers;
 
 use super::passes::Staged;
 use super::pool::Pool;

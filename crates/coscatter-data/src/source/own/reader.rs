@@ -1,18 +1,18 @@
-//! Reads a mostly local input in the partitioner's place, and shows that only the writes that no table has taken, as chunks.
+//! Reads a mostly local input, or a part of one, into tables, and leaves the partitioner only the writes that none has taken.
 //!
 //! Invariant: every reading of the same input leaves the same writes. Only the first adds the others. Should the input
 //! change, the partitioner's checksum shows whether what is left has.
 
-use super::{Own, SLOTS_A_WRITE};
-use crate::combine::{BATCH_WRITES, NoMemory, Tiles};
+use super::SLOTS_A_WRITE;
+use crate::combine::{Accumulator, BATCH_WRITES, NoMemory, Tiles};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::source::checksum::Checksum;
 use bytemuck::{cast_slice, cast_slice_mut};
 use coscatter_base::{BadInput, Bug, Cells, Input, Next, Policy, Values, Writes};
-use coscatter_os::Allowance;
 use coscatter_os::cpu::at_full_speed;
+use coscatter_os::{Allowance, Shared};
 
 /// So many writes are looked at, at even steps, to tell whether an input is local enough.
 const GLANCED_WRITES: usize = 256;
@@ -71,7 +71,43 @@ impl Column {
 #[derive(Default)]
 pub(in crate::source) struct Leftovers([Column; 2]);
 
-pub(in crate::source) struct Reader {
+impl Leftovers {
+    pub(super) fn clear(&mut self) {
+        self.0.iter_mut().for_each(|column| column.halves = 0);
+    }
+
+    /// They, with the types of the input's `writes`.
+    pub(super) fn like(&self, writes: Writes) -> Writes<'_> {
+        let [cells, values] = &self.0;
+        let cells = match writes.cells {
+            Cells::U32(_) => Cells::U32(cells.items()),
+            Cells::U64(_) => Cells::U64(cells.items()),
+            Cells::I32(_) => Cells::I32(cells.items()),
+            Cells::I64(_) => Cells::I64(cells.items()),
+        };
+        let values = match writes.values {
+            Values::F32(_) => Values::F32(values.items()),
+            Values::F64(_) => Values::F64(values.items()),
+            Values::I32(_) => Values::I32(values.items()),
+            Values::I64(_) => Values::I64(values.items()),
+            Values::U32(_) => Values::U32(values.items()),
+            Values::U64(_) => Values::U64(values.items()),
+        };
+        Writes { cells, values, first_index: writes.first_index }
+    }
+}
+
+/// How a reader's step has ended.
+pub(super) enum Step {
+    Paused,
+    /// It has read nothing, and has its old leftovers, since the next chunk is still being made.
+    Starved,
+    Ended,
+}
+
+/// No two lie in one line of the cache.
+#[repr(align(128))]
+pub(super) struct Reader {
     tiles: Tiles,
     /// Where they begin in the block.
     offset: u64,
@@ -83,6 +119,10 @@ pub(in crate::source) struct Reader {
     open_tiles: usize,
     most_tiles: usize,
     pub leftovers: Leftovers,
+    /// Once it has closed its tiles: their tables, each with where it begins in the block, and the values in them.
+    pub filled: (Vec<(u64, Accumulator)>, usize),
+    /// The number of its first write in the caller's input.
+    first_write: usize,
     /// The writes of the input's earlier chunks, those that have been read of its chunk in hand, and how many of all were left.
     earlier: usize,
     read: usize,
@@ -92,21 +132,21 @@ pub(in crate::source) struct Reader {
     is_first: bool,
     /// Of a callback's writes: in this reading, and in the first.
     checksums: (Checksum, Option<(Checksum, usize)>),
-    /// The values that have been read in this quantum.
-    effort: usize,
+    /// The values that its last step has read.
+    pub effort: usize,
 }
 
 impl Reader {
-    /// None if too few of the input's so many `values` would find a table.
+    /// None if too few of the input's so many `values` would find a table, to judge by its first `writes`. It takes terms `like` another's.
     pub fn new(
         context: &Context,
-        (input, values): (&dyn Input, usize),
-        most_tables: usize,
-        leftovers: &mut Leftovers,
+        (writes, first_write): (Writes, usize),
+        (values, most_tables): (usize, usize),
+        like: Option<&Reader>,
     ) -> Option<Reader> {
         let (settings, tiling, layout) =
             (&context.settings, &context.routes.tiling, context.routes.tiling.layout());
-        let (writes, components) = (input.writes(), layout.components() as usize);
+        let components = layout.components() as usize;
         let most_tiles =
             most_tables.min(values.saturating_add(tiling.slots() / SLOTS_A_WRITE) / tiling.slots());
         let count = layout.count(writes.cells);
@@ -137,6 +177,7 @@ impl Reader {
         // The first few places lie all over the input, and in every component.
         let places = (0..glanced).map(|nth| place(nth * 101 % glanced) * components + nth % components);
         let mut tiles = Tiles::new(context.spec, (range, tiling.shift()), writes.values, places);
+        like.inspect(|other| tiles.follow(&other.tiles));
 
         let mut hits = vec![0_usize; tiles.count()];
         for (nth, cell) in cells.chunks_mut(1).enumerate() {
@@ -157,7 +198,6 @@ impl Reader {
         // The tiles that were seen most often are partly so by chance.
         hits.sort_unstable_by_key(|&hits| std::cmp::Reverse(hits));
         let taken = hits.iter().take(most_tiles).map(|hits| hits - hits.isqrt()).sum::<usize>().max(in_a_row);
-        leftovers.0.iter_mut().for_each(|column| column.halves = 0);
         (100 * taken >= LEAST_PERCENT * glanced).then(|| Reader {
             lacking: Vec::new(),
             tiles,
@@ -166,7 +206,9 @@ impl Reader {
             counted: 0,
             open_tiles: 0,
             most_tiles,
-            leftovers: std::mem::take(leftovers),
+            leftovers: Leftovers::default(),
+            filled: Default::default(),
+            first_write,
             earlier: 0,
             read: 0,
             left: 0,
@@ -194,51 +236,82 @@ impl Reader {
         (values as f64 * left / seen) as usize
     }
 
-    /// Counts a call of the partitioner, and says whether the other stages should have their turn.
-    pub fn ends_quantum(&mut self) -> bool {
-        let ends = self.effort >= 4 * QUANTUM;
-        self.effort = if ends { 0 } else { self.effort + QUANTUM / 2 };
-        ends
-    }
-
-    /// What it leaves of `input`. At the end of the first reading, `own` gets the tables.
-    pub fn over<'a>(
-        &'a mut self,
-        context: &'a Context,
-        input: &'a mut dyn Input,
-        (own, accumulators): (&'a mut Own, &'a mut Accumulators),
-    ) -> impl Input {
-        Reading { reader: self, context, input, own, accumulators }
-    }
-
-    /// Gives `own` the tables, unless it has them.
-    fn hand_over(&mut self, context: &Context, own: &mut Own) -> Result<(), NoMemory> {
+    /// Closes its tiles, unless it has.
+    fn close(&mut self, context: &Context) -> Result<(), NoMemory> {
         if std::mem::take(&mut self.is_first) {
             let (offset, shift) = (self.offset, context.routes.tiling.shift());
             let tables =
                 self.tiles.take_tables()?.map(|(tile, table)| (offset + ((tile as u64) << shift), table));
-            own.hold(
-                context,
-                tables,
-                (self.earlier + self.read - self.left) * context.spec.components as usize,
-            );
+            self.filled =
+                (tables.collect(), (self.earlier + self.read - self.left) * context.spec.components as usize);
         }
         Ok(())
     }
 
-    /// Leaves all further writes of an input that is read once. The merger waits for the tables, so it could take none of those.
-    pub fn retire(&mut self, context: &Context, own: &mut Own) -> Result<(), NoMemory> {
+    /// Leaves all further writes.
+    pub fn retire(&mut self, context: &Context) -> Result<(), NoMemory> {
         self.lacking.fill(OPENING_WRITES);
         self.most_tiles = 0;
-        self.hand_over(context, own)
+        self.close(context)
     }
 
-    /// Reads on in the input's chunk, until the leftovers fill theirs or a quantum is over.
+    fn has_room(&self, context: &Context) -> bool {
+        let most_halves = CHUNK_BYTES.min(context.settings.job_config.chunk_bytes()) / 4;
+        self.effort < 2 * QUANTUM && self.leftovers.0.iter().map(|it| it.halves).sum::<usize>() <= most_halves
+    }
+
+    /// Reads on, from chunk to chunk, until the leftovers fill theirs or a quantum is over. After the end it begins again.
+    pub fn step(
+        &mut self,
+        context: &Context,
+        input: &mut dyn Input,
+        accumulators: &Shared<&mut Accumulators>,
+    ) -> Result<Step, ExchangeError> {
+        let layout = context.routes.tiling.layout();
+        self.effort = 0;
+        while self.effort == 0 || self.has_room(context) {
+            let next = match self.read == layout.count(input.writes().cells) {
+                true if input.expected_values().is_some() => Some(input.next_chunk()?),
+                is_used_up => is_used_up.then_some(Next::End),
+            };
+            match next {
+                Some(Next::NotYet) => return Ok(if self.effort == 0 { Step::Starved } else { Step::Paused }),
+                Some(Next::NoMemory(bytes)) => return Err(ExchangeError::NoMemory(bytes)),
+                _ if self.effort == 0 => self.leftovers.clear(),
+                _ => {}
+            }
+            // Empty chunks must end a quantum too.
+            self.effort += 64;
+            if next.is_some() {
+                input.writes().check_lengths(layout)?;
+                self.earlier += std::mem::take(&mut self.read);
+            }
+            if next == Some(Next::End) {
+                return self.end(context).map(|()| Step::Ended);
+            }
+            self.read(context, input, accumulators)?;
+        }
+        Ok(Step::Paused)
+    }
+
+    fn end(&mut self, context: &Context) -> Result<(), ExchangeError> {
+        self.close(context)?;
+        let checksum = (std::mem::take(&mut self.checksums.0), std::mem::take(&mut self.earlier));
+        self.left = 0;
+        self.lacking.clear();
+        if *self.checksums.1.get_or_insert(checksum) == checksum {
+            Ok(())
+        } else {
+            Err(BadInput::Changed.into())
+        }
+    }
+
+    /// The same within the chunk in hand.
     fn read(
         &mut self,
         context: &Context,
         input: &dyn Input,
-        accumulators: &mut Accumulators,
+        accumulators: &Shared<&mut Accumulators>,
     ) -> Result<(), ExchangeError> {
         if self.lacking.is_empty() {
             (self.lacking, self.counted, self.open_tiles) = (self.opening_writes.clone(), 0, 0);
@@ -250,23 +323,19 @@ impl Reader {
         let (count, components) = (layout.count(writes.cells), layout.components() as usize);
         let columns = [index_halves(writes.cells), cast_slice(writes.values.bytes())]
             .map(|all| (all, all.len() / count.max(1)));
-        let most_halves = CHUNK_BYTES.min(context.settings.job_config.chunk_bytes()) / 4;
         let (mut cells, mut missed) = ([0; BATCH_WRITES], [0; BATCH_WRITES]);
         let (batch, may_change) = (
             (BATCH_WRITES >> components.ilog2()).max(1),
             input.expected_values().is_some() && !input.is_read_once(),
         );
-        while self.read < count
-            && self.effort < 4 * QUANTUM
-            && self.leftovers.0.iter().map(|it| it.halves).sum::<usize>() <= most_halves
-        {
+        while self.read < count && self.has_room(context) {
             let (first, cells) = (self.read, &mut cells[..batch.min(count - self.read)]);
             at_full_speed(
                 #[inline(always)]
                 || {
                     layout
                         .number_near(context.me().index(), writes.cells, writes.first_index, first, cells)
-                        .map_err(|bad| bad.after(self.earlier))?;
+                        .map_err(|bad| bad.after(self.first_write + self.earlier))?;
                     if may_change {
                         let (all, halves) = columns[1];
                         self.checksums.0.add(
@@ -323,13 +392,14 @@ impl Reader {
         &mut self,
         context: &Context,
         tile: usize,
-        accumulators: &mut Accumulators,
+        accumulators: &Shared<&mut Accumulators>,
     ) -> Result<bool, ExchangeError> {
         self.lacking[tile] = self.lacking[tile].saturating_sub((self.open_tiles < self.most_tiles).into());
         let opens = self.lacking[tile] == 0;
         self.open_tiles += usize::from(opens);
         if opens && self.is_first {
-            self.tiles.open(tile, accumulators.take(context, context.routes.tiling.slots(), Use::Own)?);
+            let table = accumulators.lock().take(context, context.routes.tiling.slots(), Use::Own)?;
+            self.tiles.open(tile, table);
         }
         Ok(opens)
     }
@@ -341,80 +411,5 @@ fn index_halves(cells: Cells<'_>) -> &[u32] {
         Cells::U64(all) => cast_slice(all),
         Cells::I32(all) => cast_slice(all),
         Cells::I64(all) => cast_slice(all),
-    }
-}
-
-struct Reading<'a> {
-    reader: &'a mut Reader,
-    context: &'a Context,
-    input: &'a mut dyn Input,
-    own: &'a mut Own,
-    accumulators: &'a mut Accumulators,
-}
-
-impl Reading<'_> {
-    fn end(&mut self) -> Result<Next, BadInput> {
-        let Reading { reader, context, own, .. } = self;
-        if let Err(lack) = reader.hand_over(context, own) {
-            return Ok(Next::NoMemory(lack.0));
-        }
-        let writes = std::mem::take(&mut reader.earlier);
-        reader.left = 0;
-        reader.lacking.clear();
-        let checksum = (std::mem::take(&mut reader.checksums.0), writes);
-        if *reader.checksums.1.get_or_insert(checksum) == checksum {
-            Ok(Next::End)
-        } else {
-            Err(BadInput::Changed)
-        }
-    }
-}
-
-impl Input for Reading<'_> {
-    fn writes(&self) -> Writes<'_> {
-        let (writes, [cells, values]) = (self.input.writes(), &self.reader.leftovers.0);
-        let cells = match writes.cells {
-            Cells::U32(_) => Cells::U32(cells.items()),
-            Cells::U64(_) => Cells::U64(cells.items()),
-            Cells::I32(_) => Cells::I32(cells.items()),
-            Cells::I64(_) => Cells::I64(cells.items()),
-        };
-        let values = match writes.values {
-            Values::F32(_) => Values::F32(values.items()),
-            Values::F64(_) => Values::F64(values.items()),
-            Values::I32(_) => Values::I32(values.items()),
-            Values::I64(_) => Values::I64(values.items()),
-            Values::U32(_) => Values::U32(values.items()),
-            Values::U64(_) => Values::U64(values.items()),
-        };
-        Writes { cells, values, ..writes }
-    }
-
-    fn expected_values(&self) -> Option<usize> {
-        let values = self.input.expected_values().unwrap_or_else(|| self.input.writes().values.shape().1);
-        Some(self.reader.expected_values(values))
-    }
-
-    fn next_chunk(&mut self) -> Result<Next, BadInput> {
-        let (layout, reader) = (self.context.routes.tiling.layout(), &mut *self.reader);
-        let mut next = Next::Chunk;
-        if reader.read == layout.count(self.input.writes().cells) {
-            next = if self.input.expected_values().is_some() { self.input.next_chunk()? } else { Next::End };
-            if matches!(next, Next::NotYet | Next::NoMemory(_)) {
-                return Ok(next);
-            }
-            self.input.writes().check_lengths(layout)?;
-            reader.earlier += std::mem::take(&mut reader.read);
-        }
-        reader.leftovers.0.iter_mut().for_each(|column| column.halves = 0);
-        if next == Next::End {
-            return self.end();
-        }
-        match reader.read(self.context, self.input, self.accumulators) {
-            Ok(()) => Ok(Next::Chunk),
-            Err(ExchangeError::BadInput(bad)) => Err(bad),
-            Err(ExchangeError::NoMemory(bytes)) => Ok(Next::NoMemory(bytes)),
-            Err(other) => unreachable!("reading has no other error than these: {other:?}"),
-        }
     }
 }
