@@ -17,8 +17,6 @@ use coscatter_os::{Allowance, Shared};
 /// So many writes are looked at, at even steps, to tell whether an input is local enough.
 const GLANCED_WRITES: usize = 256;
 const WRITES_A_GLANCE: usize = 128;
-/// A table takes a write for a quarter of what the pool's way costs, and one that is left costs half as much again.
-const LEAST_PERCENT: usize = 60;
 /// Of a larger block, only so many tiles around the input's middle can be opened.
 const MOST_TILES: u64 = 4096;
 /// Unless all tiles can have a table, one needs so many writes while the average tile gets twice as many. So strays use up no room.
@@ -97,6 +95,14 @@ impl Leftovers {
     }
 }
 
+/// What one reader has to read and to fill, and how many of its writes must find a table.
+#[derive(Clone, Copy)]
+pub(super) struct Share {
+    pub values: usize,
+    pub most_tables: usize,
+    pub least_percent: usize,
+}
+
 /// How a reader's step has ended.
 pub(super) enum Step {
     Paused,
@@ -137,11 +143,11 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// None if too few of the input's so many `values` would find a table, to judge by its first `writes`. It takes terms `like` another's.
+    /// None if too few of its values would find a table, to judge by its first `writes`. It takes terms `like` another's.
     pub fn new(
         context: &Context,
         (writes, first_write): (Writes, usize),
-        (values, most_tables): (usize, usize),
+        Share { values, most_tables, least_percent }: Share,
         like: Option<&Reader>,
     ) -> Option<Reader> {
         let (settings, tiling, layout) =
@@ -165,7 +171,7 @@ impl Reader {
             layout.number(writes.cells, writes.first_index, place(nth), cell).ok()?;
         }
         let mut own = Vec::from_iter(cells.iter().copied().filter(|cell| block.contains(cell)));
-        if 100 * own.len() < LEAST_PERCENT * glanced {
+        if 100 * own.len() < least_percent * glanced {
             return None;
         }
         let half = own.len() / 2;
@@ -198,7 +204,7 @@ impl Reader {
         // The tiles that were seen most often are partly so by chance.
         hits.sort_unstable_by_key(|&hits| std::cmp::Reverse(hits));
         let taken = hits.iter().take(most_tiles).map(|hits| hits - hits.isqrt()).sum::<usize>().max(in_a_row);
-        (100 * taken >= LEAST_PERCENT * glanced).then(|| Reader {
+        (100 * taken >= least_percent * glanced).then(|| Reader {
             lacking: Vec::new(),
             tiles,
             offset,

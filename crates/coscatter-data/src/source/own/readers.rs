@@ -6,7 +6,7 @@
 //! Invariant: a reader's steps depend only on its part, and the readers' chunks take turns. So every reading gives the same order.
 
 use super::Own;
-use super::reader::{Leftovers, Reader, Step};
+use super::reader::{Leftovers, Reader, Share, Step};
 use crate::combine::{Accumulator, Run};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
@@ -16,6 +16,10 @@ use coscatter_os::Shared;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// A table takes a write for a quarter of what the pool's way costs, and one that is left costs half as much again.
+const LEAST_PERCENT: usize = 60;
+/// The chunks that several readers leave are too short to be partitioned by several threads.
+const LEAST_PERCENT_OF_PARTS: usize = 85;
 /// From so many threads on, the pool's way is quicker than one reader.
 const THREADS_OF_POOL: usize = 3;
 
@@ -69,7 +73,12 @@ impl Readers {
         let thread = |reader, origin| Thread { reader, origin, step: Ok(Step::Paused) };
         let mut threads = Vec::<Thread>::new();
         for origin in origins(context, input, count) {
-            let (share, like) = ((values / count, most_tables / count), threads.first().map(|it| &it.reader));
+            let share = Share {
+                values: values / count,
+                most_tables: most_tables / count,
+                least_percent: LEAST_PERCENT_OF_PARTS,
+            };
+            let like = threads.first().map(|it| &it.reader);
             let reader = match &origin {
                 Origin::Whole => None,
                 Origin::Slice(some) => {
@@ -82,7 +91,12 @@ impl Readers {
         }
         if threads.len() < count {
             let has_pool_threads = count >= THREADS_OF_POOL && input.expected_values().is_none();
-            let reader = Reader::new(context, (input.writes(), 0), (values, most_tables), None);
+            let reader = Reader::new(
+                context,
+                (input.writes(), 0),
+                Share { values, most_tables, least_percent: LEAST_PERCENT },
+                None,
+            );
             threads = vec![thread(reader.filter(|_| !has_pool_threads)?, Origin::Whole)];
         }
         threads[0].reader.leftovers = std::mem::take(leftovers);
