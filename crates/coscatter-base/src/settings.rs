@@ -209,14 +209,14 @@ impl JobConfig {
 
     /// What a rank with so many `threads` leaves unused of its pool, for the stacks and the scratch space of all but the first.
     pub fn crew_bytes(&self, threads: usize) -> usize {
-        const THREAD_BYTES: usize = 6 << 20;
+        const THREAD_BYTES: usize = 7 << 20;
         (threads - 1).saturating_mul(THREAD_BYTES).min(self.staging_bytes() / 3)
     }
 
-    /// The most threads whose stacks fit a twelfth of that.
+    /// The most threads whose stacks fit a fourteenth of that.
     pub fn most_threads(&self) -> usize {
         const RESIDENT_STACK_BYTES: usize = 48 << 10;
-        1 + self.crew_bytes(usize::MAX) / 12 / RESIDENT_STACK_BYTES
+        1 + self.crew_bytes(usize::MAX) / 14 / RESIDENT_STACK_BYTES
     }
 
     /// Room for what partitioning needs beside the pool.

@@ -59,6 +59,7 @@ impl Ranks {
             for from in 0..self.channels.len() {
                 self.channels[from].tick(self.now);
                 while let Some(Output::Send(to, mut frame, _)) = self.channels[from].poll() {
+                    frame.seal();
                     for _ in 0..link((from as u32, to.0), &mut frame) {
                         let message =
                             self.channels[to.index()].receive(self.now, Rank(from as u32), frame.clone());

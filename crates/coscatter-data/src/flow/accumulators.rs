@@ -9,6 +9,7 @@
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES, own_slot_bytes};
 use super::context::{Context, QUANTUM};
 use super::error::ExchangeError;
+use super::slim::Slim;
 use crate::combine::{Accumulator, NEW_SLOT_BYTES, REMEMBERED_ROUNDS, Run, WIDEST_SLOT_BYTES};
 use crate::plan::FEWEST_SLOTS;
 use coscatter_base::{Bug, JobConfig, Op, Policy, Type};
@@ -96,6 +97,8 @@ pub(crate) struct Accumulators {
     pub ceded_bytes: usize,
     /// The scratch of the last scatter's merger. Mapping it again would cost a short round more than filling it does.
     pub run: Run,
+    /// Those of the further threads, which have room of their own.
+    slims: Vec<Slim>,
 }
 
 /// An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
@@ -214,6 +217,23 @@ impl Accumulators {
             table.pin(scale);
         }
         Ok(table)
+    }
+
+    /// One for each of so many further threads.
+    pub fn slims(&mut self, count: usize) -> &mut [Slim] {
+        self.slims.resize_with(self.slims.len().max(count), Slim::default);
+        &mut self.slims[..count]
+    }
+
+    /// Lends `work` those, beside the other tables.
+    pub fn with_slims<R>(
+        &mut self,
+        count: usize,
+        work: impl FnOnce(&mut Accumulators, &mut [Slim]) -> R,
+    ) -> R {
+        self.slims(count);
+        let mut slims = std::mem::take(&mut self.slims);
+        (work(self, &mut slims[..count]), self.slims = slims).0
     }
 
     /// Must follow each addition to one of a merger's tables.

@@ -17,6 +17,7 @@ pub(crate) mod message;
 pub(crate) mod outbox;
 pub(crate) mod pace;
 pub(crate) mod pattern_version;
+pub(crate) mod slim;
 mod stream;
 pub(crate) mod tally;
 pub(crate) mod threads;

@@ -396,6 +396,11 @@ impl Outbox {
         }
     }
 
+    /// What more it may take of entries.
+    pub fn room_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.held_bytes[ENTRIES])
+    }
+
     pub fn is_full(&self) -> bool {
         self.is_full
     }

@@ -7,14 +7,16 @@ use super::context::Context;
 /// Waking a thread pays for so many slices.
 const FEWEST_SLICES: usize = 4;
 
-/// What the further threads keep, each with its share of their memory in twelfths. The last is for their stacks.
+/// What the further threads keep, each with its share of their memory in fourteenths. The last is for their stacks.
 #[derive(Clone, Copy)]
 pub(crate) enum Scratch {
     /// A source has one such share, and a far end another.
     Partitions,
     /// The merger's, for the record that a thread decodes.
     Records,
-    /// The table in which a source combines, and the sums on their way from there back into its pages.
+    /// The aggregator's sorter.
+    Sorting,
+    /// A [slim table](super::slim), and the sums on their way out of it.
     Combining,
 }
 
@@ -36,11 +38,12 @@ impl Context {
     }
 
     fn scratch_bytes(&self, scratch: Scratch) -> usize {
-        let twelfths = match scratch {
+        let fourteenths = match scratch {
             Scratch::Partitions | Scratch::Records => 1,
+            Scratch::Sorting => 2,
             Scratch::Combining => 8,
         };
-        self.settings.job_config.crew_bytes(self.crew.threads()) / 12 * twelfths
+        self.settings.job_config.crew_bytes(self.crew.threads()) / 14 * fourteenths
     }
 
     /// How many can each have so many `bytes` of it. The first has those anyway.

@@ -3,27 +3,24 @@
 //! Both are done in the tile's own pages, so neither can run out of them.
 //!
 //! A table for combining has room for sums of a few words. A tile whose sums need more is sorted into *parts*, each of which is
-//! combined in a small table that holds any sum. Further threads have *slim* tables, and leave such a tile to the first.
+//! combined in a small table that holds any sum.
 
 use super::pool::Pages;
-use crate::combine::{Accumulator, Entry, NEW_SLOT_BYTES, Run};
+use crate::combine::{Accumulator, Entry, Run};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget::COMBINING_SLOT_BYTES;
 use crate::flow::context::{Context, LEAST_REPEATS};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
+use crate::flow::slim::Slim;
 use crate::plan::{Bucket, Tiling};
-use coscatter_base::{Bug, Op, Rank, Type};
+use coscatter_base::Rank;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 const FEWEST_COMBINED: usize = 64;
 /// The most entries in which repeats are looked for, before they are counted.
 const GLANCE: usize = 256;
-
-/// A slim table has limbs, and a short list. Its sums may have so many words for each slot.
-const SLIM_SLOT_BYTES: usize = NEW_SLOT_BYTES + 8;
-const SLIM_WORDS: usize = 2;
 
 /// A tile's buckets, and its spans.
 pub(super) type Tile<'a> = (&'a [Bucket], &'a [Span]);
@@ -37,7 +34,6 @@ struct Limits {
 
 #[derive(Default)]
 pub(super) struct Cutter {
-    slim_table: Option<((Op, Type, usize), Accumulator)>,
     run: Run,
     entries: Vec<Entry>,
     sorted: Vec<Entry>,
@@ -94,34 +90,24 @@ pub(super) fn has_many_repeats(pool: &mut Pages, spans: &[Span], slots: usize) -
 
 /// The most entries that a thread holds outside the pages.
 fn scratch_entries(context: &Context, is_first: bool) -> usize {
-    let most = context.settings.job_config.scratch_entries();
-    if is_first { most } else { most.min(SLIM_WORDS * context.routes.tiling.slots()) }
+    if is_first { context.settings.job_config.scratch_entries() } else { Slim::most_entries(context) }
 }
 
 impl Cutter {
-    /// What one takes that has only a slim table. An entry may be in a run, and in two lists.
-    pub fn slim_bytes(context: &Context) -> usize {
-        context.routes.tiling.slots() * (SLIM_SLOT_BYTES + 2) + scratch_entries(context, false) * (12 + 15)
-    }
-
-    /// [`combine`](Self::combine) with a table of its own. False if that is too small, and the tile is as it was.
+    /// [`combine`](Self::combine) for a further thread. False if its table is too small, and the tile is as it was.
     pub fn combine_slim(
         &mut self,
         context: &Context,
-        pool: &mut Pages,
+        (pool, slim): (&mut Pages, &mut Slim),
         tile: Tile,
         out: &mut Vec<Span>,
     ) -> Result<bool, ExchangeError> {
-        let kind @ (op, ty, slots) = (context.spec.op, context.spec.ty, context.routes.tiling.slots());
-        let mut table = match self.slim_table.take() {
-            Some((its, table)) if its == kind => table,
-            _ => Accumulator::new(op, ty, slots, NEW_SLOT_BYTES, context.settings.has(Bug::InexactSum))?,
-        };
         let limits =
-            Limits { table_bytes: slots * SLIM_SLOT_BYTES, entries: scratch_entries(context, false) };
-        let fits = self.merge_in(pool, (&mut table, 0, limits), tile, out)?;
-        self.slim_table = fits.then_some((kind, table));
-        Ok(fits)
+            Limits { table_bytes: Slim::most_table_bytes(context), entries: Slim::most_entries(context) };
+        slim.with(context, |table, run| {
+            std::mem::swap(&mut self.run, run);
+            (self.merge_in(pool, (table, 0, limits), tile, out), std::mem::swap(&mut self.run, run)).0
+        })
     }
 
     /// Appends to `out` what each of a tile's `buckets` gets of its `spans`, combined wherever that shortens them.

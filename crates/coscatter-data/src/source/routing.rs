@@ -6,7 +6,7 @@ use crate::flow::accumulators::Accumulators;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::message::Span;
-use crate::flow::threads::Scratch;
+use crate::flow::slim::Slim;
 use crate::plan::Bucket;
 use coscatter_base::{Malformed, Rank};
 use coscatter_os::Shared;
@@ -17,11 +17,16 @@ fn next_tile<'a>(spans: &mut &'a [Span], most_spans: usize) -> Option<&'a [Span]
     spans.split_off(..spans.iter().take(most_spans).take_while(|span| span.position == position).count())
 }
 
+enum Tables<'a> {
+    /// The first thread has tables for any sums. It gets the tiles that the others have left.
+    Any(&'a mut Accumulators),
+    Slim(&'a mut Slim),
+}
+
 /// One thread's part in a quantum.
 struct Job<'a> {
     cutter: &'a mut Cutter,
-    /// Only the first thread has tables for any sums. It gets the tiles that the others have `left`.
-    accumulators: Option<&'a mut Accumulators>,
+    tables: Tables<'a>,
     routed: Vec<(Span, Rank)>,
     left: Vec<Span>,
     error: Option<ExchangeError>,
@@ -34,22 +39,25 @@ pub(super) fn route(
     spans: &[Span],
     routed: &mut Vec<(Span, Rank)>,
 ) -> Result<usize, ExchangeError> {
-    let (page_entries, bytes) = (pool.page_entries() as usize, Cutter::slim_bytes(context));
-    let threads = context
-        .threads_for(spans.len() * page_entries)
-        .min(context.threads_within(Scratch::Combining, bytes));
+    let threads = context.threads_for(spans.len() * pool.page_entries() as usize).min(Slim::threads(context));
     cutters.resize_with(cutters.len().max(threads), Cutter::default);
-    let (mut accumulators, first, rest) = (Some(accumulators), routed.len(), Shared::new(spans));
-    let mut jobs = Vec::from_iter(cutters[..threads].iter_mut().map(|cutter| Job {
-        cutter,
-        accumulators: accumulators.take(),
-        routed: std::mem::take(routed),
-        left: Vec::new(),
-        error: None,
-    }));
-    pool.fill(&context.crew, &mut jobs, |job, pages| {
-        job.error = job.work(context, pages, (&rest, QUANTUM)).err()
-    });
+    accumulators.with_slims(threads - 1, |accumulators, slims| {
+        let tables = [Tables::Any(accumulators)].into_iter().chain(slims.iter_mut().map(Tables::Slim));
+        let job =
+            |(cutter, tables)| Job { cutter, tables, routed: Vec::new(), left: Vec::new(), error: None };
+        run(context, pool, &mut Vec::from_iter(cutters.iter_mut().zip(tables).map(job)), (spans, routed))
+    })
+}
+
+fn run(
+    context: &Context,
+    pool: &mut Pool,
+    jobs: &mut [Job],
+    (spans, routed): (&[Span], &mut Vec<(Span, Rank)>),
+) -> Result<usize, ExchangeError> {
+    let (first, rest) = (routed.len(), Shared::new(spans));
+    jobs[0].routed = std::mem::take(routed);
+    pool.fill(&context.crew, jobs, |job, pages| job.error = job.work(context, pages, (&rest, QUANTUM)).err());
     let (main, others) = jobs.split_first_mut().expect("there is a thread");
     for other in &mut *others {
         other.error.take().map_or(Ok(()), Err)?;
@@ -92,15 +100,15 @@ impl Job<'_> {
             }
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
-            let (tile, is_first) = ((&buckets[..], spans), self.accumulators.is_some());
+            let (tile, is_first) = ((&buckets[..], spans), matches!(self.tables, Tables::Any(_)));
             if !stays && buckets::has_many_repeats(pages, spans, width) {
                 effort += entries;
-                match &mut self.accumulators {
-                    Some(accumulators) => {
-                        self.cutter.combine(context, (pages, accumulators), tile, &mut cut)?
+                match &mut self.tables {
+                    Tables::Any(tables) => self.cutter.combine(context, (pages, tables), tile, &mut cut)?,
+                    Tables::Slim(slim) => {
+                        let fits = self.cutter.combine_slim(context, (pages, slim), tile, &mut cut)?;
+                        self.left.extend(if fits { &[] } else { spans });
                     }
-                    None if self.cutter.combine_slim(context, pages, tile, &mut cut)? => {}
-                    None => self.left.extend(spans),
                 }
             } else {
                 self.cutter.cut(context, (pages, is_first), tile, &mut cut);

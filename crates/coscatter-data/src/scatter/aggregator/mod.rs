@@ -9,6 +9,7 @@
 mod copies;
 mod held;
 mod record;
+mod runs;
 
 use crate::combine::{Accumulator, NEW_SLOT_BYTES};
 use crate::flow::accumulators::{Accumulators, Use};
@@ -23,6 +24,7 @@ use copies::Copies;
 use coscatter_base::Malformed;
 use held::{Held, Sums};
 use record::{Encoder, Job};
+use runs::Runs;
 
 /// Fewer entries are shorter as they are.
 const FEWEST_ENCODED: usize = 12;
@@ -35,6 +37,7 @@ pub(super) struct Aggregator {
     /// A job's entries were lost for want of memory.
     has_failed: bool,
     encoder: Encoder,
+    runs: Runs,
     held: Held,
     /// What the held sums may take.
     pub room_bytes: usize,
@@ -51,7 +54,15 @@ impl Aggregator {
         let worked = self.make_records(context, (outbox, inboxes, accumulators), &mut copies);
         // Even after an error, no message may leave with a gap.
         copies.make(context, outbox, inboxes)?;
-        worked
+        self.send_runs(context, (outbox, inboxes, accumulators)).and(worked)
+    }
+
+    fn send_runs(
+        &mut self,
+        context: &Context,
+        tools: (&mut Outbox, &Inboxes, &mut Accumulators),
+    ) -> Result<(), ExchangeError> {
+        self.runs.send(context, tools, &mut self.encoder).inspect_err(|_| self.has_failed = true)
     }
 
     fn make_records(
@@ -66,10 +77,18 @@ impl Aggregator {
                 self.job = self.next_job(context, (outbox, inboxes, accumulators))?;
             }
             let Some(mut job) = self.job.take() else { break };
+            let is_for_threads = Runs::suits(context, &job, &inboxes[job.from.0]);
+            if !(is_for_threads && self.runs.has_room(context, outbox, &job)) {
+                self.send_runs(context, (outbox, inboxes, accumulators))?;
+            }
             let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
             if !job.is_held && !outbox.has_room_for_turn(job.to.0) {
                 self.job = Some(job);
                 break;
+            }
+            if is_for_threads {
+                effort += 64 + self.runs.take(context, job, inbox)?;
+                continue;
             }
             outbox.lap_end = context.lap(turn.sweep).end;
             // The bucket may go on in a source's next list, and its cells should cross the link once.

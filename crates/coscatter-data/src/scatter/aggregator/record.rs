@@ -14,10 +14,35 @@ use coscatter_base::{Malformed, Rank};
 use coscatter_os::cpu::at_full_speed;
 
 /// The most that an encoded run takes: for each entry, and once.
-const ENCODED_BYTES: (usize, usize) = (14, 64);
+pub(super) const ENCODED_BYTES: (usize, usize) = (14, 64);
 
 /// A bucket is sorted while it has an entry for at most one in so many slots of its table. With more, a table is cheaper.
 const SLOTS_A_SORTED_ENTRY: usize = 4;
+
+/// The most entries that are sorted for a table of so many `slots`.
+pub(super) fn most_sorted(slots: usize) -> usize {
+    slots / SLOTS_A_SORTED_ENTRY
+}
+
+/// The most entries in a record that is encoded.
+pub(super) fn most_encoded(outbox: &Outbox, is_tagged: bool) -> usize {
+    let tag_bytes = if is_tagged { Tag::MOST_BYTES } else { 0 };
+    (outbox.message_bytes() - Header::MOST_BYTES - tag_bytes - ENCODED_BYTES.1) / ENCODED_BYTES.0
+}
+
+/// Sends one, which has so many `entries`.
+pub(super) fn send(
+    outbox: &mut Outbox,
+    (to, header): ((Rank, Kind), Header),
+    encoded: &[u8],
+    entries: usize,
+) {
+    outbox.add(to, Header::MOST_BYTES + encoded.len(), |out| {
+        begin_record(out, &header, encoded.len());
+        out.extend_from_slice(encoded);
+    });
+    outbox.stats.entries_sent += entries as u64;
+}
 
 /// The bucket that is being sent.
 pub(super) struct Job {
@@ -47,6 +72,11 @@ pub(super) struct Encoder {
 }
 
 impl Encoder {
+    /// Its sorter, for tiles of so many `slots`, and its run. Between jobs they are free.
+    pub fn buffers(&mut self, slots: usize) -> (&mut Sorter, &mut Run) {
+        (self.sorter.get_or_insert_with(|| Box::new(Sorter::new(slots))), &mut self.run)
+    }
+
     /// Takes in some of the job's entries, or sends one record. Gives the effort.
     pub fn work(
         &mut self,
@@ -55,7 +85,7 @@ impl Encoder {
         job: &mut Job,
     ) -> Result<usize, ExchangeError> {
         let slots = context.routes.tiling.slots();
-        let sorter = self.sorter.get_or_insert_with(|| Box::new(Sorter::new(slots)));
+        let (sorter, _) = self.buffers(slots);
         if !job.is_draining {
             return job.add(context, inbox, (sorter, accumulators));
         }
@@ -69,9 +99,7 @@ impl Encoder {
 
     /// Sends one record from the job's table or the sorter. Its last delivers all that was added.
     fn drain(&mut self, context: &Context, outbox: &mut Outbox, job: &mut Job) -> usize {
-        let tag_bytes = if job.is_tagged { Tag::MOST_BYTES } else { 0 };
-        let most =
-            (outbox.message_bytes() - Header::MOST_BYTES - tag_bytes - ENCODED_BYTES.1) / ENCODED_BYTES.0;
+        let most = most_encoded(outbox, job.is_tagged);
         job.is_draining = match &mut job.table {
             Some(table) => !table.drain(most, &mut self.run),
             None => self.sorter.as_mut().is_some_and(|sorter| !sorter.drain(most, &mut self.run)),
@@ -88,11 +116,7 @@ impl Encoder {
             _ => self.run.encode(context.spec.ty, &mut self.encoded),
         }
         let header = Header { form: if tag.is_some() { Form::TaggedRun } else { Form::Run }, ..job.header };
-        outbox.add(job.to, Header::MOST_BYTES + self.encoded.len(), |out| {
-            begin_record(out, &header, self.encoded.len());
-            out.extend_from_slice(&self.encoded);
-        });
-        outbox.stats.entries_sent += self.run.entries() as u64;
+        send(outbox, (job.to, header), &self.encoded, self.run.entries());
         3 * self.run.entries()
     }
 }
@@ -195,7 +219,7 @@ impl Job {
         (sorter, accumulators): (&mut Sorter, &mut Accumulators),
     ) -> Result<usize, ExchangeError> {
         let (turn, slots) = (self.from.1, self.slots);
-        let room = slots / SLOTS_A_SORTED_ENTRY - sorter.entries().len();
+        let room = most_sorted(slots) - sorter.entries().len();
         if self.table.is_none() && (self.is_held || inbox.count(turn, room + 1) > room) {
             self.table.insert(accumulators.take(context, slots, self.usage)?).add(sorter.entries())?;
             sorter.clear();
