@@ -8,10 +8,12 @@ import pytest
 from tools import PROGRAMS, build, launch, leave_out, run
 
 
+@pytest.mark.parametrize("threads", [1, 6])
 @pytest.mark.parametrize("budget", ["8300KiB", "10MiB", "14MiB", "24MiB"])
-def test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code(budget):
+def test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code(budget, threads):
     program = build("cc", PROGRAMS / "peak.c")
-    output = run("env", f"COSCATTER_BUDGET={budget}", "coscatter", "run", "-n", 8, "--hosts", 8, "--", program)
+    settings = [f"COSCATTER_BUDGET={budget}", f"COSCATTER_THREADS={threads}"]
+    output = run("env", *settings, "coscatter", "run", "-n", 8, "--hosts", 8, "--", program)
     excess_kib = [int(kib) for kib in re.findall(r"over by (-?\d+)", output)]
     assert len(excess_kib) == 8
     assert max(excess_kib) <= 0

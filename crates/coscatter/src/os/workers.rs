@@ -7,6 +7,9 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+/// No job goes deeper than a turn does.
+const STACK_BYTES: usize = 512 << 10;
+
 struct Pool {
     pool: Option<ThreadPool>,
     threads: Vec<JoinHandle<()>>,
@@ -19,7 +22,7 @@ pub(crate) fn start(threads: usize) -> Result<Crew> {
     }
     let mut started = Pool { pool: None, threads: Vec::new() };
     let builder = ThreadPoolBuilder::new().num_threads(threads - 1).spawn_handler(|worker| {
-        let thread = threads::spawn("coscatter-work", || worker.run());
+        let thread = threads::spawn_with_stack("coscatter-work", STACK_BYTES, || worker.run());
         thread.map(|it| started.threads.push(it)).map_err(std::io::Error::other)
     });
     started.pool =

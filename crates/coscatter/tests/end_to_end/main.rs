@@ -50,3 +50,4 @@ mod succession;
 mod taken_seeds;
 mod unstored;
 mod upgrades;
+mod workers;
