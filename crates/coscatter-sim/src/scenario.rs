@@ -77,7 +77,7 @@ pub struct Options {
     pub zones: bool,
     /// Has most processes cut their work into jobs for several threads
     #[arg(long)]
-    pub threads: bool,
+    pub workers: bool,
     /// Makes most rounds of every job gathers
     #[arg(long)]
     pub gathers: bool,
@@ -288,7 +288,7 @@ impl Scenario {
             on_demand: options.on_demand,
             moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
             links: mix(seed ^ 2).is_multiple_of(3).then_some(LinkSpeed::Fast),
-            threads: if options.threads { 5 } else { 1 },
+            threads: if options.workers { 5 } else { 1 },
             planted: options.planted,
             places,
             seeds,

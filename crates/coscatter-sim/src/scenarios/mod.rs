@@ -82,6 +82,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         on_demand: false,
         moves: None,
         links: None,
+        threads: 1,
         planted: None,
         places,
     }
