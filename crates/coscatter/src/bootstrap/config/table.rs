@@ -40,8 +40,8 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_LOG", |config, text| choice(text, LEVELS).map(|level| config.log = level)),
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
     ("COSCATTER_LINKS", |config, text| choice(text, LINKS).map(|links| config.links = links)),
-    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_THREADS", |config, text| number(text).map(|count| config.threads = Some(count))),
+    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
     ("COSCATTER_RESIZE", |config, text| {
         choice(text, &[("yes", true), ("no", false)]).map(|it| config.resize = it)
