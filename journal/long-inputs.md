@@ -38,8 +38,39 @@ An input of over six pools streams, and so does an accumulation of over one. Eac
 - **Holding sums in place of passes on fast links.** On a quiet machine, `4x8 0 W --writes 4e7 --cells 3.125e7` then took 1.6 to 1.7 s for calm, and 1.6 to 1.8 for storm. Streaming without it took 1.8 to 1.9 and 1.6 to 1.7, and the slow way's passes 1.2 to 1.6.
   A lot has 19,000 entries for a table of 8,192 lines, so each write moves 55 bytes of table, where four more readings move 48 in order. Up to six pools of writes that repeat all over now take passes on any link.
 
+## Gathers, patterns and wide sums
+
+**A gather's aggregator holds the fetched values of each part, packed in the order of their slots, in the back half of the pool** (`gather/held.rs`, `source/stash.rs`). It asks only for the slots that it lacks.
+
+| option | verdict |
+|---|---|
+| Mark all indices in one reading, fetch a replica, and look each index up in a second | Not built. It needs no partition, but every rank would hold all that it reads, where a host now holds it once. |
+| A dense table for each part, as an intermediate has | Not built. One cell in sixteen would take sixteen times the room. |
+| Packed values on the heap, for which the pool gives up its pages | Not built. What malloc keeps would lie beside the next round's whole pool. |
+| **Packed values in the pool's own pages** | A request copies what is held of its part, and writes it back if it has grown. |
+
+A part cannot show in one lot how often it will be read again, and under a cyclic order the least recently used is the worst one to drop. But the share of a lot's reads that repeat a cell is
+within twice that chance, if reads are independent. So a wish says how many reads it stands for, and a part takes the place of one whose share is under half of its own.
+
+A pattern takes its tiles in order, so only a sweep that exceeds a lot was sent again, about once for each rank of the host. Such a pattern now takes the front half too. Sums too wide for a combining table are held in a merger's.
+
+Three hosts of two ranks on four busy cores, at 200 Mbit/s, with 375,000 cells and a budget of 32 MiB, through Python. Seconds of the better of two rounds, and MB on the busiest link:
+
+| values a rank | 5e6 | 2e7 | 5e7 |
+|---|--:|--:|--:|
+| gather, before | 0.39; 1.6 | 4.2; 87 | 11.7; 216 |
+| now | 0.40; 1.6 | 1.2; 1.7 | **2.2; 1.7** |
+| a pattern's gather, before | 0.21; 1.5 | 0.85; 4.0 | 1.9; 4.2 |
+| now | 0.20; 1.5 | 0.78; 1.5 | 2.2; 1.6 |
+| a pattern's scatter, before | 0.22; 1.9 | 0.84; 4.5 | 1.9; 4.6 |
+| now | 0.22; 1.9 | 0.88; 2.0 | 1.9; 2.0 |
+| a scatter over 800 binades, before | 1.4; 28 | 7.8; 176 | 19.9; 440 |
+| now | 1.4; 28 | 3.0; 33 | **5.8; 33** |
+
+The patterns' time was the cores', so here they gain only bytes.
+
 ## What is left
 
-- A gather still asks again in each lot, and a pattern still sends again.
-- Sums that need more than 96 bytes a slot are not held.
-- A table is dense. A shoreline with one hot cell in six takes six times the room that its sums need.
+- A table of sums is dense. A shoreline with one hot cell in six takes six times the room that its sums need, and a tile of the widest sums takes 9 MB.
+- A gather holds nothing on a fast link. Nor does a rank whose own input takes between a sixteenth of its pool and six pools, unless that must stream.
+- Thin buckets are merged in each lot, but not held. Hashed keys beyond six pools, or in a long accumulation, cross the link once for each lot.

@@ -60,7 +60,8 @@ def make_out(built, out):
 
 def run_job(out, seed, seconds, kinds=(), planted=None):
     """Gives the job's folder, its checked history and its violations."""
-    folder = Path(tempfile.mkdtemp(prefix=f"{planted or 'seed'}-{seed}-", dir=out))
+    folder = out / f"{planted or 'seed'}-{seed}"
+    folder.mkdir()
     command = [
         *UNSHARE,
         sys.executable,

@@ -35,6 +35,11 @@ pub(crate) enum Use {
 }
 
 impl Use {
+    /// That of the tables which wait from lot to lot.
+    pub fn for_holding(context: &Context) -> Use {
+        if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Holding }
+    }
+
     /// Whether it must be drained once it [is crowded](Accumulators::is_crowded).
     pub fn may_be_crowded(self) -> bool {
         matches!(self, Use::Combining | Use::Holding)
@@ -280,15 +285,15 @@ impl Accumulators {
         spares.tables.push(table);
     }
 
-    /// A table for [holding](Use::Holding) begins to wait.
-    pub fn park(&mut self, table: &Accumulator) {
-        self.used_slots[Use::Holding as usize] -= table.slots();
+    /// A table for [holding](Use::for_holding) begins to wait.
+    pub fn park(&mut self, context: &Context, table: &Accumulator) {
+        self.used_slots[Use::for_holding(context) as usize] -= table.slots();
         self.parked_bytes += table.bytes();
     }
 
     /// It is added to again, or drained.
-    pub fn unpark(&mut self, table: &Accumulator) {
-        self.used_slots[Use::Holding as usize] += table.slots();
+    pub fn unpark(&mut self, context: &Context, table: &Accumulator) {
+        self.used_slots[Use::for_holding(context) as usize] += table.slots();
         self.parked_bytes -= table.bytes();
     }
 

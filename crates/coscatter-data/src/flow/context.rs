@@ -136,7 +136,7 @@ impl Context {
     /// Whether it may pay to hold a host's sums from lot to lot. On a fast link, that takes hot ranges, or cells that repeat all over.
     pub fn may_hold_sums(&self) -> bool {
         let pays = self.link == Some(LinkSpeed::Slow) || !self.routes.is_direct() || self.has_repeats;
-        pays && self.is_planned && self.zones.is_none() && !self.budget.aggregates_wide_sums
+        pays && self.is_planned && self.zones.is_none()
     }
 
     /// Whether a host writes most cells, and each several times. Even on a fast link it then pays to read an input again, so that

@@ -13,6 +13,7 @@ pub(crate) mod dictionary;
 pub(crate) mod error;
 pub(crate) mod gateway;
 pub(crate) mod inbox;
+pub(crate) mod keys;
 pub(crate) mod message;
 pub(crate) mod outbox;
 pub(crate) mod pace;

@@ -49,7 +49,7 @@ impl Open {
         &mut self,
         (context, outbox): (&Context, &mut Outbox),
         (first, (part, answerer)): (u64, (Part, Rank)),
-        (set, slots): (&[u8], usize),
+        (set, slots, reads): (&[u8], usize, usize),
     ) {
         let (number, is_streamed) = (first + self.lacking as u64, self.tile.turn.sweep >= self.tile.until);
         if slots == 0 {
@@ -62,7 +62,8 @@ impl Open {
             );
         } else {
             let to = (context.topology().gateways(context.host, answerer)[0], Kind::Prompt);
-            Record::Wish { number, part, answerer, is_streamed }.send(outbox, to, set);
+            let reads = reads.try_into().unwrap_or(u32::MAX);
+            Record::Wish { number, part, answerer, is_streamed, reads }.send(outbox, to, set);
         }
         outbox.stats.entries_combined += slots as u64;
         self.parts.push((slots, None));
@@ -162,7 +163,7 @@ impl Asker {
                 let mut open = Open { tile, bits: Box::default(), parts: Vec::new(), lacking: 0, cost: 0 };
                 open.bits = match is_listed {
                     true => self.send_lists(context, (tools, stager), &mut open),
-                    false => self.send_marked(context, tools, &mut open),
+                    false => self.send_marked(context, tools, &mut open, most),
                 };
                 open.cost += open.bits.len();
                 (self.parts, self.cost) = (first + open.lacking as u64, self.cost + open.cost);
@@ -206,7 +207,7 @@ impl Asker {
                 count += usize::from(is_inside);
             }
             let set = tools.sets.list(&sent[first..count]);
-            open.send((context, &mut tools.outbox), (self.parts, way), (set, count - first));
+            open.send((context, &mut tools.outbox), (self.parts, way), (set, count - first, count - first));
         }
         let mut numbers = numbers.into_iter();
         for &extent in &open.tile.extents {
@@ -219,14 +220,25 @@ impl Asker {
         vec![u64::MAX; count.div_ceil(64)].into()
     }
 
-    /// Sends the marked slots of each part, and gives them all.
-    fn send_marked(&mut self, context: &Context, tools: &mut Tools, open: &mut Open) -> Box<[u64]> {
+    /// Sends the slots of each part that so many `entries` have marked, and gives them all.
+    fn send_marked(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        open: &mut Open,
+        entries: usize,
+    ) -> Box<[u64]> {
+        let marked = wire::count(&self.bits).max(1);
         for &way @ (part, _) in &self.ways {
             let first = (part.base() - open.tile.turn.position) as usize / 64;
             let mut bits = self.bits[first..][..part.words()].to_vec();
             part.trim(&mut bits);
-            let set = tools.sets.encode(&bits, false);
-            open.send((context, &mut tools.outbox), (self.parts, way), (set, wire::count(&bits)));
+            let (set, slots) = (tools.sets.encode(&bits, false), wire::count(&bits));
+            open.send(
+                (context, &mut tools.outbox),
+                (self.parts, way),
+                (set, slots, slots * entries / marked),
+            );
         }
         self.bits.iter_mut().map(std::mem::take).collect()
     }

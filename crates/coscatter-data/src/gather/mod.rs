@@ -14,6 +14,7 @@
 mod aggregator;
 mod answerer;
 mod asker;
+mod held;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -99,10 +100,11 @@ impl Gather {
         outbox.dictionary = dictionary.unwrap_or_default();
         let order = visit.as_ref().map(PatternUse::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
+        let mut stager = Stager::new(&context, (round, &mut *arrays, may_start_early), order, memory);
         Ok(Gather {
-            stager: Stager::new(&context, (round, &mut *arrays, may_start_early), order, memory),
+            aggregator: Aggregator::new(&context, stager.stash.take()),
+            stager,
             asker: Asker::new(&context, window),
-            aggregator: Aggregator::new(&context),
             answerer: Answerer::default(),
             pieces: Pieces::default(),
             tools: Tools { outbox, sets: Sets::default(), answers: Answers::new(&context) },
@@ -192,9 +194,9 @@ impl Gather {
                 record = Record::Request(Ticket::Aggregator(number), part, answerer);
             }
             match record {
-                Record::Wish { number, part, answerer, is_streamed } if is_near => {
+                Record::Wish { number, part, answerer, is_streamed, reads } if is_near => {
                     let asked = (part.checked(context)?, answerer, is_streamed);
-                    self.aggregator.wish(context, (from, number), asked, &data)?
+                    self.aggregator.wish(context, (from, number), asked, (&data, reads))?
                 }
                 Record::Closed(until) if is_near => self.aggregator.close(context, from, until),
                 Record::Request(ticket, part, answerer)
@@ -210,7 +212,7 @@ impl Gather {
                 Record::Answer(ticket) => match (ticket, self.pieces.end((from, ticket), data)) {
                     (Ticket::Source(number), values) => self.asker.answered(number, values)?,
                     (Ticket::Aggregator(number), values) => {
-                        self.aggregator.answered(tools, number, &values)?
+                        self.aggregator.answered(context, tools, number, &values)?
                     }
                     (Ticket::Gateway(number), values) => {
                         self.answerer.pass_on(context, tools, number, &values)?

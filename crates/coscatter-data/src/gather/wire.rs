@@ -99,7 +99,8 @@ pub(super) enum Ticket {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Record {
     /// Source to aggregator: its slots of a part follow. Unless it `is_streamed`, it waits for those of the other sources.
-    Wish { number: u64, part: Part, answerer: Rank, is_streamed: bool },
+    /// They stand for about so many `reads`.
+    Wish { number: u64, part: Part, answerer: Rank, is_streamed: bool, reads: u32 },
     /// Source to aggregator: it has sent all wishes for the tiles whose turns come before this one.
     Closed(Turn),
     /// For that owner or intermediate, which is the receiver or a rank of its host: slots follow.

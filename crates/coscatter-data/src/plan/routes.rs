@@ -173,6 +173,12 @@ impl Routes {
         Some(Bucket { position, width: (end - start) as usize, owner, offset: start, merger })
     }
 
+    /// The offset at which a thin `bucket` ends.
+    pub fn thin_end(&self, bucket: &Bucket) -> u64 {
+        let (offsets, _) = self.range(bucket.owner, bucket.offset).expect("it is a bucket's");
+        offsets.end.min(u64::from(self.tiling.sweep(bucket.position) + 1) * self.tiling.sweep_values())
+    }
+
     /// The buckets of the tile that begins at `position`, in order.
     pub fn buckets(&self, position: u64) -> impl Iterator<Item = Bucket> + '_ {
         let end = position.saturating_add(self.tiling.slots() as u64);

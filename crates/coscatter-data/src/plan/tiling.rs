@@ -40,7 +40,7 @@ pub struct Tiling {
 impl Tiling {
     /// With the position at which one merger's range begins in a sweep, this names its *thin* bucket: the writes to its nearly empty tiles there.
     ///
-    /// Each takes two entries, for its word and for its offset in the block. They go to the merger as they are.
+    /// Each takes two entries, for its word and for its offset in the block. For a slow link a host sorts and merges them by key.
     pub const THIN: u64 = 1 << 63;
 
     /// Tiles of `2^shift` values, unless the layout has more positions than 63 bits can count.
@@ -92,6 +92,11 @@ impl Tiling {
     /// The tiles of all blocks in one sweep.
     pub fn tiles_a_sweep(&self) -> u64 {
         self.depth * self.ranks()
+    }
+
+    /// Whether a range of so many `tiles` is worth a [thin](Self::THIN) bucket for each owner, where a write takes twice the bytes.
+    pub fn may_be_thin(&self, tiles: u64) -> bool {
+        tiles >= 8 * self.ranks()
     }
 
     /// The tiles of all sweeps.

@@ -21,6 +21,7 @@ use crate::flow::context::{Context, QUANTUM};
 use crate::flow::credit::WAITING_RECORD_BYTES;
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::{Inbox, Turn};
+use crate::flow::keys;
 use crate::flow::message::{Form, Header, Receipt, entries, take_record};
 use crate::flow::outbox::Outbox;
 use crate::flow::tally::{Step, Tally};
@@ -446,6 +447,10 @@ impl Merger {
         let (mut run, mut decoded) = (std::mem::take(&mut self.decoded), std::mem::take(&mut self.entries));
         let entries = match header.form {
             Form::Raw => Entries::Raw(entries(&data)?),
+            Form::Run if bucket.is_thin() => {
+                self.thin.run.decode(context, &data, &mut decoded)?;
+                Entries::Raw(&decoded)
+            }
             Form::Run => {
                 run.decode(context.spec.ty, &data)?;
                 context.check_whole(run.slots.len())?;
@@ -492,7 +497,7 @@ impl Merger {
         let sweep = tiling.sweep(bucket.position);
         tools.outbox.stats.entries_merged += entries.len() as u64 >> u32::from(bucket.is_thin());
         tools.outbox.balance.count_merged(sweep.into(), counted);
-        let (mut writes, operand) = (std::mem::take(&mut self.writes), context.spec.op.operand_entries());
+        let mut writes = std::mem::take(&mut self.writes);
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
         // Several sources write to a tile, so a part of a crowd promises a whole one. Yet it may be only repeats.
         let is_short = self.is_short(context);
@@ -501,10 +506,10 @@ impl Merger {
                 || is_short && entries.len() < 8 * thin::crowd(tiling));
         let end = match (bucket.is_thin(), entries) {
             (true, Entries::Raw(entries)) => {
-                writes.extend(entries.as_chunks().0.iter().map(|&[entry, at]| (at.word, entry.word)));
-                let (offsets, _) =
-                    context.routes.range(bucket.owner, bucket.offset).expect("it is a bucket's");
-                offsets.end.min(u64::from(sweep + 1) * tiling.sweep_values())
+                writes.extend(keys::writes_of(entries));
+                let merged_away = counted.saturating_sub(entries.len() as u64) / COUNTED_A_THIN_WRITE;
+                self.thin.note_merged_away(bucket.owner, merged_away);
+                context.routes.thin_end(&bucket)
             }
             (true, Entries::Run(_)) => return Err(Malformed("a run for a thin bucket").into()),
             (false, _) if is_few && !self.open.contains_key(&key_of(context, bucket)) => {
@@ -520,13 +525,9 @@ impl Merger {
                 return self.add_to_open(context, tools, (bucket, counted), entries);
             }
         };
-        // Shared memory is never trusted with an index.
-        writes.truncate(writes.len() / operand * operand);
+        keys::confine(context, (&mut writes, 0), bucket.offset..end);
         let to_key = key_of(context, bucket) - bucket.offset;
-        writes.iter_mut().for_each(|write| write.0 = write.0.max(bucket.offset).min(end - 1) + to_key);
-        for [value, payload] in if operand == 2 { writes.as_chunks_mut().0 } else { &mut [] } {
-            (value.0, payload.0) = (value.0 & !1, value.0 | 1);
-        }
+        writes.iter_mut().for_each(|write| write.0 += to_key);
         let crowded = self.thin.add(
             context,
             is_short.then_some(tools.accumulators),
@@ -627,7 +628,7 @@ impl Merger {
             (thin::place(&context.routes.tiling, first), context.routes.tiling.slots());
         let (offsets, _) = context.routes.range(owner, offset).expect("thin writes lie in the block");
         let writes = self.thin.take(end.min(first + (offsets.end - offset)), slots.min(THIN_PIECE_VALUES));
-        let places = thin::number(context, writes, &mut self.entries);
+        let places = keys::number(context, writes, &mut self.entries);
         let mut table = tools.accumulators.take(context, slots, Use::Merging)?;
         table.add(&self.entries)?;
         table.finish(&mut self.run);

@@ -8,10 +8,11 @@
 //!
 //! Invariant: a leaf has whole tiles of one block and sweep. After a split, none of those is crowded.
 
-use crate::combine::{BucketSort, Entry, Run, Write};
-use crate::flow::accumulators::{Accumulators, Use};
+use crate::combine::{BucketSort, Write};
+use crate::flow::accumulators::Accumulators;
 use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
+use crate::flow::keys::{KeyedRun, count_before};
 use crate::plan::Tiling;
 use coscatter_base::Rank;
 use std::collections::BTreeMap;
@@ -58,6 +59,7 @@ pub(super) struct Thin {
     writes: usize,
     sort: BucketSort,
     joined: Vec<Write>,
+    pub run: KeyedRun,
     /// By owner: how many writes have been merged into others, and are in no receipt yet.
     merged_away: BTreeMap<Rank, usize>,
 }
@@ -77,59 +79,6 @@ pub(super) fn key(tiling: &Tiling, owner: Rank, offset: u64) -> u64 {
 pub(super) fn place(tiling: &Tiling, key: u64) -> (Rank, u64) {
     let (values, ranks) = (tiling.sweep_values(), tiling.layout().ranks() as u64);
     (Rank((key / values % ranks) as u32), key / values / ranks * values + key % values)
-}
-
-/// How many of some sorted writes lie before key `end`, for at most `most` values. That is an even number.
-fn count_before(writes: &[Write], end: u64, most: usize) -> usize {
-    let end = writes.get(most).map_or(end, |next| end.min(next.0.max(writes[0].0 + 2) & !1));
-    writes.partition_point(|&(key, _)| key < end)
-}
-
-/// Makes `entries` of sorted writes, with a slot for each cell written. Gives the slots' keys, counted from the first.
-pub(super) fn number(context: &Context, writes: &[Write], entries: &mut Vec<Entry>) -> Vec<u64> {
-    let (operand, first) = (context.spec.op.operand_entries() as u64, writes[0].0);
-    let mut places = vec![0; writes.len().min(context.routes.tiling.slots())];
-    let (mut last, mut first_slot) = (first, 0);
-    entries.resize(writes.len(), Entry::default());
-    for (entry, &(at, word)) in entries.iter_mut().zip(writes) {
-        let start = at & !(operand - 1);
-        first_slot += operand * u64::from(std::mem::replace(&mut last, start) != start);
-        places[(first_slot + at - start) as usize] = at - first;
-        *entry = Entry { slot: (first_slot + at - start) as u16, word };
-    }
-    places.truncate((first_slot + operand) as usize);
-    places
-}
-
-/// Replaces `merged` with writes that have exactly the effect of the `sorted` ones, and are no more.
-fn merge_repeats(
-    context: &Context,
-    accumulators: &mut Accumulators,
-    mut sorted: &[Write],
-    merged: &mut Vec<Write>,
-) -> Result<(), ExchangeError> {
-    let (slots, mut entries, mut run) = (context.routes.tiling.slots(), Vec::new(), Run::default());
-    let mut table = accumulators.take(context, slots, Use::Merging)?;
-    merged.clear();
-    while let Some(&(first, _)) = sorted.first() {
-        let (writes, rest) = sorted.split_at(count_before(sorted, u64::MAX, slots));
-        let places = number(context, writes, &mut entries);
-        table.add(&entries)?;
-        entries.clear();
-        let mut is_empty = false;
-        while !is_empty {
-            is_empty = table.drain(slots, &mut run);
-            run.append_to(&mut entries);
-        }
-        // An exact sum can take more words than it has terms.
-        match entries.len() < writes.len() {
-            true => merged.extend(entries.iter().map(|it| (first + places[usize::from(it.slot)], it.word))),
-            false => merged.extend_from_slice(writes),
-        }
-        sorted = rest;
-    }
-    accumulators.put(context, table, Use::Merging, false);
-    Ok(())
 }
 
 impl Thin {
@@ -162,7 +111,7 @@ impl Thin {
                 let before = leaf.take(&mut self.joined).len();
                 if let Some(accumulators) = &mut accumulators {
                     let sorted = self.sort.sort(&self.joined, context.spec.op.operand_entries().ilog2());
-                    merge_repeats(context, accumulators, sorted, &mut self.joined)?;
+                    self.run.merge_all((context, accumulators), sorted, &mut self.joined)?;
                     *self.merged_away.entry(place(tiling, key).0).or_default() += before - self.joined.len();
                     self.writes -= before - self.joined.len();
                 }
@@ -183,6 +132,12 @@ impl Thin {
         }
         self.writes -= crowded.len();
         Ok(crowded)
+    }
+
+    /// Another host has merged so many writes to `owner`'s block into those that are about to be added.
+    pub fn note_merged_away(&mut self, owner: Rank, writes: u64) {
+        // No count from a peer may overflow the sums. One so large is wrong, and the round's balance shows that.
+        *self.merged_away.entry(owner).or_default() += writes.min(1 << 40) as usize;
     }
 
     /// How many writes to `owner`'s block have been merged into others since the last call. A receipt for those others follows.

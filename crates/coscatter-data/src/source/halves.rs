@@ -1,9 +1,9 @@
 //! Which of a rank's pages its source takes. One that can do with the front half leaves the back to other stages: to the
-//! [`unbundler`](super::unbundler) if the round has zones, and else to the sums that the aggregator holds from lot to lot.
+//! [`unbundler`](super::unbundler) if the round has zones, and else to the sums or values that the aggregator holds from lot to lot.
 
 use super::passes::{Passes, Supply};
 use super::pool::{Part, Pool};
-use super::zoning;
+use super::{Order, replay, zoning};
 use crate::flow::context::Context;
 use crate::plan::{Bundling, LinkSpeed};
 
@@ -58,6 +58,17 @@ pub(super) fn claim(context: &Context, (values, supply): (usize, Supply), past: 
         Supply::OnDemand => Claim::Uncounted,
         _ => Claim::Whole,
     }
+}
+
+/// The part of a gather's source or a pattern's, which no plan changes: the front if its `values` are few, or must stream.
+pub(super) fn fixed(context: &Context, values: usize, pattern: Option<&Order>) -> Part {
+    let all = entries(context);
+    let streams = || match pattern {
+        Some(order) => replay::streams(context, order, all),
+        None => values > Passes::most_passes(all).min(context.sweeps() as usize * Passes::one_pass(all)),
+    };
+    let leaves_back = context.topology().hosts() > 1 && (values < all / SHORT_RATIO || streams());
+    if leaves_back { Part::Front } else { Part::Whole }
 }
 
 /// The part of a source that knows the plan and its input's size. It leaves the back if it will stream, and there is a use for that.

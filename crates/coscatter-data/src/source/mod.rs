@@ -30,6 +30,7 @@ mod scan;
 mod sieve;
 mod slices;
 mod stager;
+mod stash;
 mod stripes;
 #[cfg(test)]
 mod tests;
@@ -43,6 +44,7 @@ pub(crate) use input::MOST_COMPONENTS;
 pub(crate) use order::Order;
 pub(crate) use passes::Staged;
 pub(crate) use stager::Stager;
+pub(crate) use stash::{Stash, Stashed};
 pub(crate) use unbundler::Unbundler;
 
 use super::flow::accumulators::Accumulators;
@@ -108,7 +110,7 @@ pub(crate) struct Kept {
     experience: Experience,
     forecast: Forecast,
     /// Gathers keep their own, so that steps of both kinds don't undo each other's.
-    gather_claims: Claims,
+    gather_claims: [Claims; 3],
     gather_neighbourhood: Neighbourhood,
 }
 
@@ -197,9 +199,12 @@ impl Source {
             (false, true) => Supply::OnDemand,
             (false, false) => Supply::Arrays,
         };
-        let is_plain = reader.is_none() && pattern.is_none() && pool_bytes == context.pool_bytes();
-        let claim =
-            if is_plain { halves::claim(context, (values, supply), *experience) } else { Claim::Whole };
+        let claim = match &pattern {
+            _ if reader.is_some() || tables > 0 || pool_bytes < context.pool_bytes() => Claim::Whole,
+            Some((order, _)) if halves::fixed(context, values, Some(order)) == Part::Whole => Claim::Whole,
+            Some(_) => Claim::Front,
+            None => halves::claim(context, (values, supply), *experience),
+        };
         let takes_all = claim.bundling() == Bundling::Refused;
         // One that may do with the front leaves the back as it is, so that steady rounds free and map nothing.
         let needed = if takes_all { values - picked.values() } else { 0 };
@@ -474,7 +479,7 @@ impl Source {
                 exponents,
                 own_bytes: self.own.bytes() as u64,
                 values: self.partitioner.passes().map_or(0, |passes| passes.written as u64),
-                bundling: self.claim.bundling(),
+                bundling: self.partitioner.passes().map_or(Bundling::Refused, |_| self.claim.bundling()),
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 pattern_version: PatternVersion::Mixed,

@@ -17,12 +17,13 @@ use super::checksum::Checksum;
 use super::input::Observer;
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, MOST_PAGE_ENTRIES, PARTITION_BYTES, Partitions, Radix};
-use super::refiner::{self, Refiner};
+use super::refiner::Refiner;
 use super::rotation::{self, Rotation};
 use super::sieve::Sieve;
 use super::slices::{self, Filters, Slices};
 use crate::flow::context::{Context, PASS_SHARE, QUANTUM};
 use crate::flow::error::ExchangeError;
+use crate::flow::keys::CROWD;
 use crate::flow::message::{Served, Span};
 use crate::plan::{Exponents, Lane};
 use coscatter_base::{BadInput, Input, Next, Stats, Writes};
@@ -114,7 +115,10 @@ impl Passes {
         let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
         let (is_on_demand, is_once) = (supply != Supply::Arrays, supply == Supply::Once);
         let most_passes = if is_once || (is_on_demand && values <= capacity / 2) { 1 } else { MOST_POOLS };
-        if widest as usize * most_passes < sweeps as usize || tiles > 4 * values as u64 + 256 {
+        let is_thin = !context.is_gather
+            && tiling.may_be_thin(sweep_partitions)
+            && values as u64 / tiles < CROWD as u64;
+        if widest as usize * most_passes < sweeps as usize || is_thin || tiles > 4 * values as u64 + 256 {
             partitions =
                 (partitions / 4).clamp(if is_once { sweeps as usize } else { 1 }, MOST_COARSE_PARTITIONS);
             // A long input takes as many passes as it would with fewer tiles. That makes its spans so many times longer.
@@ -270,7 +274,7 @@ impl Passes {
         let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.exceeds_pool();
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
-            let staged = self.give_up((context, link_is_fast), pool);
+            let staged = self.give_up(context, pool);
             return Ok((staged.is_some(), staged));
         }
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
@@ -321,10 +325,7 @@ impl Passes {
             (pass.is_emptying, overflows || has_read || has_moved_on || before.1 != pass.held);
         pass.is_stalled = pass.slices.is_stalled();
         self.pass = Some(pass);
-        Ok((
-            worked || is_emptying,
-            is_emptying.then(|| self.give_up((context, link_is_fast), pool)).flatten(),
-        ))
+        Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
     }
 
     /// Goes on to the next chunk of writes that are made on demand. False if that is still being made.
@@ -409,13 +410,13 @@ impl Passes {
     }
 
     /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
-    fn give_up(&mut self, (context, link_is_fast): (&Context, bool), pool: &mut Pool) -> Option<Staged> {
+    fn give_up(&mut self, context: &Context, pool: &mut Pool) -> Option<Staged> {
         let (tiling, pass) = (&context.routes.tiling, self.pass.as_mut()?);
         let spans = match self.partitions.is_coarse() {
             false => self.partitions.take(pool, tiling.positions(&pass.window).start),
             true if pool.lent_extents() > self.most_spans => return None,
             true => match self.refiner.take(
-                (tiling, refiner::crowd(context, link_is_fast)),
+                (tiling, if context.is_gather { 0 } else { CROWD as u8 }),
                 (self.partitions.first(), pool),
                 self.most_spans,
             ) {

@@ -140,12 +140,7 @@ impl Pool {
         }
     }
 
-    /// Who has which stripe, for the next round.
-    pub fn into_claims(self) -> Claims {
-        self.stripes.claims
-    }
-
-    /// The same, in its place among those of all parts.
+    /// Leaves who has which stripe for the next round, in its place among those of all parts.
     pub fn keep_claims(self, by_part: &mut [Claims; 3]) {
         by_part[self.part as usize] = self.stripes.claims;
     }

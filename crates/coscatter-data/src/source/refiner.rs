@@ -7,19 +7,10 @@ use super::buckets::Rewriter;
 use super::pool::Pool;
 use super::radix::Radix;
 use crate::combine::{BucketSort, Entry, Write};
-use crate::flow::context::{Context, QUANTUM};
+use crate::flow::context::QUANTUM;
 use crate::flow::message::Span;
 use crate::plan::Tiling;
 use coscatter_base::Rank;
-
-/// A tile with so many writes gets spans of its own: on a slow link, where that saves bytes, and on a fast one, where it saves time.
-pub(super) fn crowd(context: &Context, link_is_fast: bool) -> u8 {
-    match (context.is_gather, link_is_fast || context.topology().hosts() == 1) {
-        (true, _) => 0,
-        (false, false) => 6,
-        (false, true) => 32,
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Refiner {
@@ -39,7 +30,7 @@ pub(super) struct Refiner {
 
 impl Refiner {
     /// Makes about `most` spans at most, in the order of their positions, from the first partitions that have pages.
-    /// None if that takes another quantum.
+    /// A tile with less than a `crowd` of writes is thin. None if that takes another quantum.
     pub fn take(
         &mut self,
         (tiling, crowd): (&Tiling, u8),
@@ -74,9 +65,8 @@ impl Refiner {
             effort += self.writes.len();
             let (shift, ranks) = (tiling.shift(), tiling.layout().ranks());
             let first = u64::from(tiling.sweep(positions.start)) * tiling.sweep_values();
-            // A thin bucket must stand for several tiles and writes, since each write takes twice the bytes.
             self.ends.clear();
-            if crowd > 0 && tiles >= 8 * ranks as u64 && self.writes.len() >= 2 * ranks {
+            if crowd > 0 && tiling.may_be_thin(tiles) && self.writes.len() >= 2 * ranks {
                 self.find_thin(tiling, crowd);
             }
             // Thin writes come first, so that no page parts their entries.

@@ -3,10 +3,12 @@
 //! The size of each tile is known, so each lot gets exactly its pages before it is filled, and no value is put twice
 //! or in vain. A lot ends with a sweep if it can. A sweep that is larger than a lot is streamed.
 //!
+//! The nearly empty tiles of a block and sweep share a [thin bucket](Tiling::THIN), as they do after a pass.
+//!
 //! Invariant: lots take the tiles in order, and a tile's values in the order of their chunks. So a lot leaves at most one sweep open.
 
 use super::buckets::Cutter;
-use super::order::Order;
+use super::order::{Order, Stretch};
 use super::own::{Own, Picked};
 use super::passes::{SPAN_BYTES, Staged};
 use super::pool::Pool;
@@ -16,8 +18,9 @@ use crate::combine::Element;
 use crate::flow::accumulators::Accumulators;
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
+use crate::flow::keys::{self, CROWD};
 use crate::flow::message::{Extent, Span};
-use crate::plan::{Bucket, Exponents, Sample};
+use crate::plan::{Bucket, Exponents, Sample, Tiling};
 use coscatter_base::{Stats, Values};
 use coscatter_os::cpu;
 use std::ops::Range;
@@ -27,6 +30,10 @@ use std::sync::Arc;
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// Each reader's last page of a lot is not full. Together those take at most one part in so many of the pool.
 const PAGES_A_READER: usize = 32;
+/// No page may part the entries of a thin value and its payload.
+const THIN_GRAIN: usize = 4;
+/// How many picks ahead a thin value is fetched.
+const AHEAD: usize = 16;
 
 /// The next pick of a chunk: its stretch, how many of that are taken, and its number within the chunk.
 #[derive(Clone, Copy)]
@@ -36,7 +43,18 @@ struct Cursor {
     pick: u32,
 }
 
-/// What a lot takes of one tile.
+impl Cursor {
+    /// Passes so many picks of its `stretch`.
+    #[inline(always)]
+    fn advance(&mut self, count: u32, stretch: Stretch) {
+        (self.pick, self.taken) = (self.pick + count, self.taken + count);
+        if self.taken == stretch.picks {
+            (self.stretch, self.taken) = (self.stretch + 1, 0);
+        }
+    }
+}
+
+/// What a lot takes of one tile, or of the thin ones of a block and sweep.
 struct Share {
     position: u64,
     /// Its values need no pages.
@@ -50,6 +68,9 @@ struct Share {
 /// The lot that is being made.
 struct Lot {
     first_tile: usize,
+    /// By tile from that one on: the number of its share, and the offset in its block from which those of its picks count.
+    numbers: Vec<u32>,
+    bases: Vec<u64>,
     shares: Vec<Share>,
     spans: Vec<Span>,
     /// The shares that have all their spans, and the entries of the next that have.
@@ -77,6 +98,22 @@ pub(super) struct Replay {
     pub picked: Picked,
 }
 
+/// The most entries in a lot.
+fn lot_entries(order: &Order, pool_entries: usize) -> usize {
+    // Like a page, a lot parts no value from its payload.
+    let capacity = pool_entries / 5 * 4;
+    // One lot is filled while the last is read.
+    if order.values() <= capacity { capacity } else { capacity / 2 }
+}
+
+/// Whether a sweep is larger than a lot.
+pub(super) fn streams(context: &Context, order: &Order, pool_entries: usize) -> bool {
+    let (most, sweep_values) = (lot_entries(order, pool_entries), context.routes.tiling.sweep_values());
+    let sweep = |tile: &(u64, usize)| order.tiling.place(tile.0).1 / sweep_values;
+    let mut sweeps = order.tiles.chunk_by(|a, b| sweep(a) == sweep(b));
+    order.values() > most && sweeps.any(|tiles| tiles.iter().map(|tile| tile.1).sum::<usize>() > most)
+}
+
 impl Replay {
     /// Also gives the size that the pool's pages should have.
     pub fn new(
@@ -84,10 +121,7 @@ impl Replay {
         (order, is_sampled): (Arc<Order>, bool),
         pool_entries: usize,
     ) -> (Replay, usize) {
-        // Like a page, a lot parts no value from its payload.
-        let capacity = pool_entries / 5 * 4;
-        // One lot is filled while the last is read.
-        let most_entries = if order.values() <= capacity { capacity } else { capacity / 2 };
+        let most_entries = lot_entries(&order, pool_entries);
         let most_tiles =
             (context.settings.job_config.partition_bytes() / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
         let page_entries = pool_entries / (PAGES_A_READER * context.neighbours().len());
@@ -126,34 +160,53 @@ impl Replay {
     }
 
     fn begin(&mut self, context: &Context, answers_own: bool) -> Lot {
-        let (first_tile, mut shares, mut room) = (self.next.0, Vec::new(), self.most_entries);
+        let (tiling, first_tile, mut room) = (&context.routes.tiling, self.next.0, self.most_entries);
+        let (mut numbers, mut bases, mut shares) = (Vec::new(), Vec::new(), Vec::<Share>::new());
+        // The offsets of the last thin tile's sweep, and by owner the number of its thin share.
+        let (mut sweep, mut thin) = (0..0, Vec::new());
+        let may_be_thin = !answers_own && tiling.may_be_thin(tiling.tiles_a_sweep());
         while let Some(&(_, values)) = self.order.tiles.get(self.next.0)
             && room > 0
-            && shares.len() < self.most_tiles
+            && numbers.len() < self.most_tiles
         {
-            let (tile, taken) = self.next;
-            let is_own =
-                if answers_own { self.order.place(tile).0 == context.me() } else { self.picked.takes(tile) };
-            let left = if is_own { values } else { room.min(values - taken) };
-            shares.push(Share {
-                position: self.position(context, tile),
-                is_own,
-                left,
-                room: Extent::EMPTY,
-                next: 0,
-            });
-            room -= if is_own { 0 } else { left };
-            self.next = if taken + left == values { (tile + 1, 0) } else { (tile, taken + left) };
+            let ((tile, taken), (owner, offset)) = (self.next, self.order.place(self.next.0));
+            let is_own = if answers_own { owner == context.me() } else { self.picked.takes(tile) };
+            bases.push(offset & !u64::from(u16::MAX));
+            let mut add = |position, left| {
+                shares.push(Share { position, is_own, left, room: Extent::EMPTY, next: 0 });
+                shares.len() as u32 - 1
+            };
+            if may_be_thin && !is_own && values < CROWD && taken == 0 && 2 * values + THIN_GRAIN <= room {
+                if !sweep.contains(&offset) {
+                    let start = offset - offset % tiling.sweep_values();
+                    sweep = start..start + tiling.sweep_values();
+                    thin.clear();
+                    thin.resize(tiling.layout().ranks(), None);
+                }
+                let number = *thin[owner.index()].get_or_insert_with(|| {
+                    room -= THIN_GRAIN;
+                    add(Tiling::THIN | tiling.position(owner, sweep.start), 0)
+                });
+                shares[number as usize].left += 2 * values;
+                numbers.push(number);
+                (room, self.next) = (room - 2 * values, (tile + 1, 0));
+            } else {
+                let left = if is_own { values } else { room.min(values - taken) };
+                numbers.push(add(self.position(context, tile), left));
+                room -= if is_own { 0 } else { left };
+                self.next = if taken + left == values { (tile + 1, 0) } else { (tile, taken + left) };
+            }
         }
         // A host merges its ranks' entries only in sweeps that they have handed over whole.
         let open = self.sweep(context, self.next.0);
-        let closed = shares.partition_point(|share| context.routes.tiling.sweep(share.position) < open);
+        let closed = shares.partition_point(|share| tiling.sweep(share.position) < open);
         if (1..shares.len()).contains(&closed) {
             shares.truncate(closed);
-            self.next = (first_tile + closed, 0);
+            numbers.truncate(numbers.partition_point(|&number| (number as usize) < closed));
+            self.next = (first_tile + numbers.len(), 0);
         }
-        let pages = vec![Extent::EMPTY; context.neighbours().len()];
-        Lot { first_tile, shares, spans: Vec::new(), placed: (0, 0), pages, chunks: 0, split: Vec::new() }
+        let (pages, (spans, split)) = (vec![Extent::EMPTY; context.neighbours().len()], Default::default());
+        Lot { first_tile, numbers, bases, shares, spans, placed: (0, 0), pages, chunks: 0, split }
     }
 
     /// Does one quantum of a scatter. Says whether it could, and gives pages if any are ready. The first lot shows `exponents` all values.
@@ -223,9 +276,9 @@ impl Replay {
         lot.pages.into_iter().for_each(|rest| pool.release(rest));
         let (mut spans, until) = (lot.spans, self.sweep(context, self.next.0));
         spans.append(&mut lot.split);
-        spans.sort_by_key(|span| span.position);
+        spans.sort_by_key(Span::order);
         let streamed = spans.iter().filter(|span| context.routes.tiling.sweep(span.position) >= until);
-        stats.entries_streamed += streamed.map(|span| u64::from(span.extent.len)).sum::<u64>();
+        stats.entries_streamed += streamed.map(|span| span.values() as u64).sum::<u64>();
         (true, Some(Staged { spans, until }))
     }
 
@@ -235,8 +288,10 @@ impl Replay {
         let (chunk, Range { end, .. }) = order.chunk(lot.chunks);
         let (picks, stretches) = (&order.picks[chunk.clone()], &order.stretches[..end]);
         lot.chunks += 1;
-        let tiles = lot.first_tile..lot.first_tile + lot.shares.len();
-        let share_at = move |at: usize| number_in(&tiles, stretches.get(at)?.tile);
+        let (first_tile, numbers) = (lot.first_tile, &lot.numbers[..]);
+        let share_at = move |at: usize| {
+            Some(*numbers.get((stretches.get(at)?.tile as usize).wrapping_sub(first_tile))? as usize)
+        };
         let (before, takes_all) = (
             cursor.pick,
             cursor.pick == 0 && self.picked.values() == 0 && share_at(end.wrapping_sub(1)).is_some(),
@@ -250,15 +305,24 @@ impl Replay {
                     if share.room.len == 0 && !share.is_own {
                         (share.room, share.next) = (lot.spans[share.next].extent, share.next + 1);
                     }
+                    if share.position >= Tiling::THIN {
+                        // Its stretches are mostly of one value, which is in no cache.
+                        let (pick, room) = (picks[cursor.pick as usize], share.room.split_off(2));
+                        picks.get(cursor.pick as usize + AHEAD).inspect(|&&it| words.fetch(chunk.start, it));
+                        let base = lot.bases[stretch.tile as usize - first_tile];
+                        let write = (base + u64::from(pick.offset), words.word(chunk.start, pick));
+                        pool.entries(room).copy_from_slice(&keys::entries_of(write));
+                        pool.prefetch_all(Extent { start: room.start + 8, len: 1 });
+                        share.left -= 2;
+                        cursor.advance(1, stretch);
+                        continue;
+                    }
                     let count = stretch.picks - cursor.taken;
                     let extent = share.room.split_off(share.room.len.min(count));
                     let count = if share.is_own { count } else { extent.len };
                     let (picks, is_own) = (&picks[cursor.pick as usize..][..count as usize], share.is_own);
                     share.left -= picks.len();
-                    (cursor.pick, cursor.taken) = (cursor.pick + count, cursor.taken + count);
-                    if cursor.taken == stretch.picks {
-                        (cursor.stretch, cursor.taken) = (cursor.stretch + 1, 0);
-                    }
+                    cursor.advance(count, stretch);
                     if let Some(next) = share_at(cursor.stretch) {
                         let Extent { start, len } = lot.shares[next].room;
                         pool.prefetch_all(Extent { start, len: len.min(stretches[cursor.stretch].picks) });
@@ -301,10 +365,6 @@ impl Replay {
     }
 }
 
-fn number_in(tiles: &Range<usize>, tile: u32) -> Option<usize> {
-    tiles.contains(&(tile as usize)).then(|| tile as usize - tiles.start)
-}
-
 impl Lot {
     /// Gives the shares their spans, side by side in their readers' pages. False if it must wait for pages.
     fn place(&mut self, context: &Context, pool: &mut Pool) -> bool {
@@ -315,6 +375,9 @@ impl Lot {
             }
             while self.placed.1 < share.left && !share.is_own {
                 let page = &mut self.pages[local_rank];
+                if share.position >= Tiling::THIN {
+                    pool.release(page.split_off(page.len % THIN_GRAIN as u32));
+                }
                 if page.len == 0 {
                     let Some(fresh) = pool.allocate(local_rank, 0) else { return false };
                     *page = fresh;

@@ -5,12 +5,14 @@
 //! Invariant: a lot's pages count as lent until they are answered, so a pass that lacks pages waits for them.
 
 use super::early::{self, Neighbourhood};
+use super::halves;
 use super::input::{self, Observer};
 use super::order::Order;
 use super::output::{self, Output};
 use super::passes::{Staged, Supply};
 use super::pool::{Part, Pool};
 use super::sieve::Sieve;
+use super::stash::Stash;
 use super::{Kept, Partitioner, SourceReport};
 use crate::combine::{Entry, Ranks};
 use crate::flow::conditions::Conditions;
@@ -37,6 +39,8 @@ pub(crate) struct Stager {
     has_read_all: bool,
     output: Output,
     pool: Pool,
+    /// The back of the pool, if it does not need that, until the aggregator takes it.
+    pub stash: Option<Stash>,
     /// Its values are the gather's units.
     value_bytes: usize,
 }
@@ -62,6 +66,7 @@ impl Stager {
             may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let values = values / context.unit_values;
         let pool_bytes = context.pool_bytes().min(region.bytes());
+        let part = halves::fixed(context, values, pattern.as_ref().map(|(order, _)| &**order));
         region.lift_limit();
         let sampler =
             if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
@@ -70,7 +75,7 @@ impl Stager {
             context,
             (values, Supply::Arrays),
             pattern,
-            Pool::capacity(pool_bytes),
+            Pool::capacity(part.of(pool_bytes).len()),
             &mut kept.buffers,
         );
         Stager {
@@ -83,10 +88,11 @@ impl Stager {
             partitioner,
             has_read_all: false,
             output: Output::default(),
+            stash: (part == Part::Front).then(|| Stash::new(region.clone(), pool_bytes)),
             pool: Pool::new(
-                (region, pool_bytes, Part::Whole),
+                (region, pool_bytes, part),
                 (page_entries, values),
-                (kept.gather_claims.clone(), 1),
+                (kept.gather_claims[part as usize].clone(), 1),
             ),
             value_bytes: context.unit_bytes(),
         }
@@ -240,7 +246,7 @@ impl Stager {
         }
         (kept.buffers, kept.gather_neighbourhood) =
             (self.partitioner.swap_buffers(Vec::new()), self.neighbourhood);
-        kept.gather_claims = self.pool.into_claims();
+        self.pool.keep_claims(&mut kept.gather_claims);
     }
 }
 

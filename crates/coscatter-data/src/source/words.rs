@@ -17,6 +17,12 @@ pub(super) trait Words {
     /// Makes an entry for each pick, with a slot under `mask`.
     fn put(&self, chunk: Range<usize>, picks: (&[Pick], u16), entries: &mut [Entry]);
 
+    /// The word of one pick of the chunk that begins at `first`.
+    fn word(&self, first: usize, pick: Pick) -> u64;
+
+    /// Starts to fetch that.
+    fn fetch(&self, _first: usize, _pick: Pick) {}
+
     /// Serves picks of the tile that begins at `offset` of the rank's own block.
     fn answer(&mut self, chunk: Range<usize>, picks: &[Pick], offset: u64);
 }
@@ -56,6 +62,16 @@ impl<T: Element> Words for Deposit<'_, T> {
         }
     }
 
+    #[inline(always)]
+    fn word(&self, first: usize, pick: Pick) -> u64 {
+        self.all[first + usize::from(pick.place)].to_word()
+    }
+
+    #[inline(always)]
+    fn fetch(&self, first: usize, pick: Pick) {
+        cpu::prefetch(self.all.as_ptr(), first + usize::from(pick.place));
+    }
+
     /// Those have been added already.
     fn answer(&mut self, _: Range<usize>, _: &[Pick], _: u64) {}
 }
@@ -76,9 +92,14 @@ impl Words for Places<'_> {
 
     #[inline(always)]
     fn put(&self, chunk: Range<usize>, (picks, mask): (&[Pick], u16), entries: &mut [Entry]) {
-        for (entry, &Pick { place, offset }) in entries.iter_mut().zip(picks) {
-            *entry = Entry { slot: offset & mask, word: (chunk.start + usize::from(place)) as u64 };
+        for (entry, &pick) in entries.iter_mut().zip(picks) {
+            *entry = Entry { slot: pick.offset & mask, word: self.word(chunk.start, pick) };
         }
+    }
+
+    #[inline(always)]
+    fn word(&self, first: usize, pick: Pick) -> u64 {
+        (first + usize::from(pick.place)) as u64
     }
 
     #[inline(always)]

@@ -1,6 +1,7 @@
 //! Gathers that hand each other their messages. Every run checks every bit of every output.
 
 mod harness;
+mod long_inputs;
 
 use crate::ExchangeError;
 use crate::flow::message::{Extent, Span};

@@ -7,6 +7,7 @@
 
 use crate::combine::Accumulator;
 use crate::flow::accumulators::Accumulators;
+use crate::flow::context::Context;
 use crate::flow::inbox::Turn;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,17 +31,17 @@ pub(super) struct Held {
 }
 
 impl Held {
-    pub fn put(&mut self, turn: Turn, sums: Sums, accumulators: &mut Accumulators) {
-        accumulators.park(&sums.table);
+    pub fn put(&mut self, turn: Turn, sums: Sums, context: &Context, accumulators: &mut Accumulators) {
+        accumulators.park(context, &sums.table);
         self.bytes += sums.table.bytes();
         self.by_density.insert((density(sums.added, sums.table.slots()), turn));
         self.by_sweep.insert((turn.sweep, turn));
         self.by_turn.insert(turn, sums);
     }
 
-    pub fn take(&mut self, turn: Turn, accumulators: &mut Accumulators) -> Option<Sums> {
+    pub fn take(&mut self, turn: Turn, context: &Context, accumulators: &mut Accumulators) -> Option<Sums> {
         let sums = self.by_turn.remove(&turn)?;
-        accumulators.unpark(&sums.table);
+        accumulators.unpark(context, &sums.table);
         self.bytes -= sums.table.bytes();
         self.by_density.remove(&(density(sums.added, sums.table.slots()), turn));
         self.by_sweep.remove(&(turn.sweep, turn));

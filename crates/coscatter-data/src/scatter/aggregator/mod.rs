@@ -8,6 +8,7 @@
 
 mod copies;
 mod held;
+mod keyed;
 mod record;
 mod runs;
 
@@ -23,6 +24,7 @@ use crate::flow::pace::Pace;
 use copies::Copies;
 use coscatter_base::Malformed;
 use held::{Held, Sums};
+use keyed::Keyed;
 use record::{Encoder, Job};
 use runs::Runs;
 
@@ -38,6 +40,7 @@ pub(super) struct Aggregator {
     has_failed: bool,
     encoder: Encoder,
     runs: Runs,
+    keyed: Keyed,
     held: Held,
     /// What the held sums may take.
     pub room_bytes: usize,
@@ -95,7 +98,7 @@ impl Aggregator {
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 let fits = |table: &mut Accumulator| self.held.bytes() + table.bytes() <= self.room_bytes;
                 if let Some(table) = job.table.take_if(|table| job.is_held && fits(table)) {
-                    self.held.put(turn, Sums { table, added: job.added }, accumulators);
+                    self.held.put(turn, Sums { table, added: job.added }, context, accumulators);
                     continue;
                 }
                 job.is_draining = !inbox.is_starved();
@@ -109,7 +112,10 @@ impl Aggregator {
                     Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
                     Form::Raw => job.copy(context, (outbox, inbox), copies)?,
                     _ => {
-                        let merged = self.encoder.work(context, (outbox, inbox, accumulators), &mut job);
+                        let merged = match job.slots {
+                            0 => self.keyed.work(context, (outbox, inbox, accumulators), &mut job),
+                            _ => self.encoder.work(context, (outbox, inbox, accumulators), &mut job),
+                        };
                         merged.inspect_err(|_| self.has_failed = true)?
                     }
                 };
@@ -181,8 +187,10 @@ impl Aggregator {
         if stage != Stage::Gateway {
             return Ok(Some(job));
         }
-        let is_wanted = is_streamed && self.room_bytes > 0 && job.slots > 0 && !outbox.dictionary.is_in_use;
-        let has_room = self.held.bytes() + job.slots * NEW_SLOT_BYTES <= self.room_bytes;
+        let is_wanted = is_streamed && self.room_bytes > 0 && job.slots > 0;
+        let slot_bytes =
+            if job.usage == Use::Merging { context.budget.slot_bytes as usize } else { NEW_SLOT_BYTES };
+        let has_room = self.held.bytes() + job.slots * slot_bytes <= self.room_bytes;
         job.is_held = is_wanted && (has_room || self.held.has(turn));
         if is_wanted
             && !job.is_held
@@ -190,12 +198,12 @@ impl Aggregator {
         {
             job = new_job(context, outbox, inboxes, ((rival, true), stage))?;
         }
-        if let Some(Sums { table, added }) = self.held.take(job.from.1, accumulators) {
+        if let Some(Sums { table, added }) = self.held.take(job.from.1, context, accumulators) {
             table.warm_up(|most| inboxes[stage].count(job.from.1, most));
             (job.table, job.added) = (Some(table), added);
         }
         if job.is_held || job.table.is_some() {
-            (job.header.form, job.usage) = (Form::Run, Use::Holding);
+            (job.header.form, job.usage) = (Form::Run, Use::for_holding(context));
         }
         Ok(Some(job))
     }
@@ -209,14 +217,14 @@ fn new_job(
 ) -> Result<Job, Malformed> {
     let bucket = context.bucket(position)?;
     // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
-    let fewest = FEWEST_ENCODED.min(bucket.width + 1);
+    let fewest = if bucket.is_thin() { FEWEST_ENCODED } else { FEWEST_ENCODED.min(bucket.width + 1) };
     let is_light = || {
         let too_many = context.routes.overloading_entries(&bucket, context.topology().hosts());
         too_many.is_none_or(|it| inboxes[stage].count(turn, it) < it)
     };
     let is_raw = stage == Stage::Bundles
         || (outbox.pace() == Pace::Raw && !context.repeats_all_over() && is_light())
-        || bucket.is_thin()
+        || (bucket.is_thin() && (stage == Stage::Relay || outbox.pace() == Pace::Raw))
         || inboxes[stage].count(turn, fewest) < fewest;
     let header =
         Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };

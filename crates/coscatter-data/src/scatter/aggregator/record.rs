@@ -52,7 +52,7 @@ pub(super) struct Job {
     pub header: Header,
     /// Whether its slots go through a pattern's dictionary.
     pub is_tagged: bool,
-    /// The size of its table.
+    /// The size of its table. A thin bucket has none.
     pub slots: usize,
     pub table: Option<Accumulator>,
     pub usage: Use,

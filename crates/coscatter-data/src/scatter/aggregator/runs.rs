@@ -49,6 +49,7 @@ impl Runs {
         matches!((job.header.form, job.from.0, job.added), (Form::Run, Stage::Gateway, 0))
             && job.usage == Use::Combining
             && !job.is_tagged
+            && job.slots > 0
             && threads(context) > 1
             && inbox.count(job.from.1, most() + 1) <= most()
     }

@@ -4,13 +4,14 @@ use crate::ExchangeError;
 use crate::combine::{Block, Element};
 use crate::flow::conditions::Conditions;
 use crate::flow::message::Message;
+use crate::pattern::Pattern;
 use crate::plan::{LinkSpeed, Plan, Summary};
 use crate::scatter::{Exchange, ScatterCall};
 use crate::workspace::Workspace;
 use bytes::Bytes;
 use coscatter_base::{
-    Bug, Cells, Durability, EpochId, HostName, Incarnation, Input, JobConfig, Layout, MemberInfo, Op, Policy,
-    Rank, Roster, Round, Settings, Spec, SpillRequest, Stats, Type, Writes, mix,
+    Bug, Cells, Durability, EpochId, Host, HostName, Incarnation, Input, JobConfig, Layout, MemberInfo, Op,
+    Policy, Rank, Roster, Round, Settings, Spec, SpillRequest, Stats, Type, Writes, mix,
 };
 use coscatter_channel::{Buffers, Lane, Topic};
 use coscatter_os::Region;
@@ -119,6 +120,15 @@ impl Job {
         Running::new(*self, self.workspaces(), |rank| Box::new(self.input(rank)))
     }
 
+    /// The same, with the first use of a pattern in place of each rank's indices.
+    pub fn start_pattern(&self) -> Running {
+        Running::with_patterns(*self, self.workspaces(), |rank| {
+            let (Held(cells, values), host) = (self.input(rank), Host((self.host)(rank)));
+            let pattern = Pattern::new((&self.job_config(), host), &self.layout(), Cells::U64(&cells), 0);
+            (Box::new(Held(Vec::new(), values)), Some(Arc::new(pattern)))
+        })
+    }
+
     /// Runs a round, checks it, and gives each rank's counts.
     pub fn run(&self) -> Vec<Stats> {
         self.start().finish().0
@@ -186,6 +196,14 @@ pub type Meddler<'a> = &'a mut dyn FnMut(&mut Running, &mut Bytes);
 
 impl Running {
     pub fn new(job: Job, workspaces: Vec<Workspace>, input: impl Fn(u32) -> Box<dyn Input>) -> Running {
+        Running::with_patterns(job, workspaces, |rank| (input(rank), None))
+    }
+
+    fn with_patterns(
+        job: Job,
+        workspaces: Vec<Workspace>,
+        call: impl Fn(u32) -> (Box<dyn Input>, Option<Arc<Pattern>>),
+    ) -> Running {
         let job_config = job.job_config();
         let member_info = |rank: u32| MemberInfo {
             rank: Rank(rank),
@@ -202,11 +220,12 @@ impl Running {
             let (timeout, layout) = (Duration::MAX, job.layout());
             let settings =
                 Settings { rank: Rank(rank), job_config, timeout, estimates: false, planted: job.planted };
+            let (input, pattern) = call(rank);
             let deposit = ScatterCall {
                 spec: Spec::new(&layout, if job.has_pairs { Op::MinLoc } else { Op::Sum }, Type::F64, 0, 0),
                 layout,
-                input: input(rank),
-                pattern: None,
+                input,
+                pattern,
             };
             let (name, call) = ((EpochId(1), Round(1)), (deposit, job.may_start_early));
             let exchange = Exchange::new((&settings, roster.clone()), name, call, &mut workspace).unwrap();

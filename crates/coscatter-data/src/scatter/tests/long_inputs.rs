@@ -37,6 +37,21 @@ fn and_from_writes_that_are_made_on_demand_however_few_were_expected() {
 }
 
 #[test]
+fn and_through_a_pattern() {
+    let stats = Job { writes: |_| 1_000_000, ..LONG }.start_pattern().finish().0;
+    assert!(total(&stats, |it| it.entries_streamed) > 0 && sent(&stats) <= ONCE_EACH, "{stats:?}");
+}
+
+#[test]
+fn sums_of_a_thousand_binades_are_held_too() {
+    let [short, long] = [|_| 100_000, |_| 400_000].map(|writes: fn(u32) -> u64| {
+        let job = Job { writes, cells: 1500, binades: 1000, ..LONG };
+        sent(&job.run())
+    });
+    assert!(long < short + short / 8, "{short} and {long} entries");
+}
+
+#[test]
 fn a_rank_with_few_writes_holds_the_sums_of_those_with_many() {
     let stats = Job { writes: |rank| if rank % 2 == 0 { 500_000 } else { 10 }, ..LONG }.run();
     assert!(sent(&stats) <= ONCE_EACH, "{stats:?}");

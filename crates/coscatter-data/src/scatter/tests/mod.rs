@@ -4,6 +4,7 @@ mod batches;
 mod gateways;
 pub(crate) mod harness;
 pub mod hostile;
+mod keys;
 mod lagging;
 mod local;
 mod long_inputs;

@@ -46,6 +46,22 @@ fn run(job: Job) -> (Vec<Stats>, usize) {
 const ROOMY: Job = Job { ranks: 4, writes: |_| 200_000, cells: 40_000, budget_bytes: 4 << 20, ..USUAL };
 
 #[test]
+fn hashed_keys_are_merged_exactly_for_a_slow_link() {
+    for seed in 0..4 {
+        let aim = |_, random| mix(random % 8000);
+        run(Job {
+            cells: 1 << 50,
+            writes: |_| 40_000,
+            aim,
+            link: Link::Slow,
+            moves: seed >= 2,
+            seed,
+            ..ROOMY
+        });
+    }
+}
+
+#[test]
 fn any_input_link_and_plan_ends_with_the_right_answer() {
     let hosts: [fn(u32) -> u32; 3] = [|rank| rank / 2, |rank| rank, |_| 0];
     let writes: [fn(u32) -> u64; 3] =
