@@ -33,10 +33,13 @@ fn terms_of_any_sizes_on_a_large_block_are_exact_and_within_the_memory_bound() {
 fn accumulate_wide(binades: u64) {
     const BLOCK: u64 = 1 << 19;
     let job = Job::start(&[1, 1], &[("COSCATTER_BUDGET", "16MiB"), ("COSCATTER_KEEP", "2")]);
-    job.order(&job.all(), Order::AccumulateWide(BLOCK, binades));
-    for got in job.all().into_iter().map(|rank| job.got(rank)) {
-        let Got::Memory { grown_bytes, bound_bytes, sum } = got else { panic!("{got:?}") };
-        assert!(grown_bytes <= bound_bytes && sum == 2 * BLOCK, "{got:?}");
+    // Until the last round the kept blocks leave room in the bound.
+    for binades in [100, 100, 100, binades] {
+        job.order(&job.all(), Order::AccumulateWide(BLOCK, binades));
+        for got in job.all().into_iter().map(|rank| job.got(rank)) {
+            let Got::Memory { grown_bytes, bound_bytes, sum } = got else { panic!("{got:?}") };
+            assert!(grown_bytes <= bound_bytes && sum == 2 * BLOCK, "{got:?}");
+        }
     }
     job.close();
 }

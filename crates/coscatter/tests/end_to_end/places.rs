@@ -80,21 +80,25 @@ fn a_call_that_is_given_up_before_its_last_round_names_a_round_that_fails() {
     let calls: [Call; 2] =
         [|world| world.allreduce(Sum, &[1; 2000]).map(drop), |world| world.shared(&[7]).map(drop)];
     let barrier = Barrier::new(2);
-    for call in calls {
-        job(&[1, 1], |world| {
-            let error = if world.rank() == 1 {
+    let named_round = |call: Call| {
+        let named = job(&[1, 1], |world| {
+            let (error, named) = if world.rank() == 1 {
                 let doubt = coscatter::while_wanted(|| false, || call(world));
                 barrier.wait();
-                assert!(matches!(doubt, Err(Error::InDoubt { round: Round(2), .. })), "{doubt:?}");
-                world.outcome(Round(2), None).unwrap_err()
+                let Err(Error::InDoubt { round, .. }) = doubt else { panic!("{doubt:?}") };
+                (world.outcome(round, None).unwrap_err(), Some(round))
             } else {
                 barrier.wait();
-                call(world).unwrap_err()
+                (call(world).unwrap_err(), None)
             };
             assert_eq!(error.fault(), Some(&Fault::GaveUp { rank: Rank(1) }));
             assert_in_step(world);
+            named
         });
-    }
+        named[1]
+    };
+    // A rank that gives up before its engine has read the input fails the first round already.
+    calls.into_iter().for_each(|call| wait_until(|| named_round(call) == Some(Round(2))));
 }
 
 #[test]

@@ -49,28 +49,26 @@ pub fn accumulate(world: &World, layout: &Layout, writes: usize) -> Result<Got, 
     growth(world, &all.finish()?, before)
 }
 
+/// One round, so that each has the harness's patience to itself. The growth is that since before the first.
 pub fn accumulate_wide(world: &World, block: u64, binades: u64) -> Result<Got, Error> {
-    let (before, layout) = (status_bytes("VmRSS"), Layout::blocks(block * world.size() as u64, world.size()));
-    let round = |binades: u64| {
-        // Those of all ranks together then have more digits than the bound has room for.
-        let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
-        let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
-        let all = world.accumulate(&layout, Sum, Options::new())?;
-        for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
-            for first in (0..layout.cells()).step_by(1024) {
-                let cells: [u64; 1024] =
-                    std::array::from_fn(|at| (first + at as u64) * 7919 % layout.cells());
-                let term = |cell| {
-                    if nth == 0 { 1.0 } else { sign * wide(coscatter_base::mix(4 * cell + nth + salt)) }
-                };
-                all.add(&cells, &cells.map(term))?;
-            }
+    static BEFORE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+    let before = *BEFORE.get_or_init(|| status_bytes("VmRSS"));
+    let layout = Layout::blocks(block * world.size() as u64, world.size());
+    // Those of all ranks together then have more digits than the bound has room for.
+    let salt = if binades > 100 { (world.rank() as u64) << 40 } else { 0 };
+    let wide = |bits: u64| f64::from_bits((1023 - binades / 2 + bits % binades) << 52 | bits >> 12);
+    let all = world.accumulate(&layout, Sum, Options::new())?;
+    for (nth, sign) in [(0, 0.0), (1, 1.0), (2, 1.0), (3, 1.0), (1, -1.0), (2, -1.0), (3, -1.0)] {
+        for first in (0..layout.cells()).step_by(1024) {
+            let cells: [u64; 1024] = std::array::from_fn(|at| (first + at as u64) * 7919 % layout.cells());
+            let term =
+                |cell| if nth == 0 { 1.0 } else { sign * wide(coscatter_base::mix(4 * cell + nth + salt)) };
+            all.add(&cells, &cells.map(term))?;
         }
-        all.finish().inspect(|result| assert!(result.local().iter().all(|&it| it == world.size() as f64)))
-    };
-    // Until then the kept blocks leave room in the bound.
-    (0..3).try_for_each(|_| round(100).map(drop))?;
-    growth(world, &round(binades)?, before)
+    }
+    let result = all.finish()?;
+    assert!(result.local().iter().all(|&it| it == world.size() as f64));
+    growth(world, &result, before)
 }
 
 fn growth(world: &World, result: &coscatter::Scattered<f64>, before: u64) -> Result<Got, Error> {
