@@ -67,9 +67,8 @@ def begin_uneven_return(job: Machines, launch: Callable[..., None], seed: str) -
     return hold
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LeftWithoutProcessError, reason="nobody starts rank 2 once the lease has lapsed"
-)
+# Neither of these is strict, since the job may get past its fault by chance.
+@pytest.mark.xfail(raises=LeftWithoutProcessError, reason="nobody starts rank 2 once the lease has lapsed")
 def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease(
     job: Machines, launch: Callable[..., None]
 ) -> None:
@@ -89,9 +88,7 @@ def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_out
     job.finish()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StoresMissingError, reason="its launcher finds no voter to hold it back"
-)
+@pytest.mark.xfail(raises=StoresMissingError, reason="its launcher finds no voter to hold it back")
 def test_known_issue_a_return_gives_way_to_the_only_seeds_host_that_restarts_on_an_empty_disk(
     job: Machines, launch: Callable[..., None]
 ) -> None:

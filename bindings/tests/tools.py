@@ -39,13 +39,13 @@ def need(*tools):
         leave_out(f"needs {', '.join(missing)}")
 
 
-def run(*command, succeeds=True):
+def run(*command, succeeds=True, seconds=HANG_SECONDS):
     """Gives all that a command printed. One that hangs is ended, with whatever it started."""
     command = [str(word) for word in command]
     pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     with subprocess.Popen(command, text=True, start_new_session=True, **pipes) as process:
         try:
-            output, _ = process.communicate(timeout=HANG_SECONDS)
+            output, _ = process.communicate(timeout=seconds)
         except subprocess.TimeoutExpired as hang:
             process.terminate()  # A launcher passes this on to ranks in groups of their own.
             try:
@@ -75,7 +75,8 @@ def build(compiler, source, *packages, options=()):
     strict = {".c": ["-std=gnu11", "-Wextra"], ".cpp": ["-std=c++20"], ".f90": ["-std=f2018", "-fcheck=all"]}
     flags = run("pkg-config", "--cflags", "--libs", "coscatter", *packages).split() + ["-lm"]
     program = Path.cwd() / f"{source.name}-{compiler}"
-    run(compiler, "-O2", "-Wall", "-Werror", *strict[source.suffix], *options, source, *flags, "-o", program)
+    words = "-O2", "-Wall", "-Werror", *strict[source.suffix], *options, source, *flags, "-o", program
+    run(compiler, *words, seconds=10 * HANG_SECONDS)  # The largest source takes over half a minute of one core.
     return program
 
 
