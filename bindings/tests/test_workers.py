@@ -29,5 +29,7 @@ with coscatter.join() as world:
 )
 def test_a_rank_follows_openmp_as_far_as_it_has_cores_unless_it_is_told(settings, cores, workers):
     allowed = ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))
-    output = run("env", "-u", "OMP_NUM_THREADS", *settings, "taskset", "-c", allowed, sys.executable, "-c", PROGRAM)
+    output = run(
+        "env", "-u", "OMP_NUM_THREADS", *settings, "taskset", "-c", allowed, sys.executable, "-c", PROGRAM
+    )
     assert f"workers {workers}\n" in output
