@@ -1,4 +1,4 @@
-"""Deposits and interpolations from Python, held to the scatters and gathers that they stand for. The argument names the case."""
+"""Deposits and interpolations from Python, held to the scatters and gathers that they stand for. The arguments are the case and the budget."""
 
 import functools
 import itertools
@@ -72,7 +72,7 @@ def every_cloud_has_the_bits_of_its_terms(world: World) -> None:
 
 
 def many_particles_at_home_or_anywhere(world: World) -> None:
-    """With this budget they take several passes, and the strays several gathers or one of a box."""
+    """With a small budget they take several passes, and the strays several gathers or one of a box."""
     random = np.random.default_rng(world.rank)
     for shape, at_home in [((90, 80), 0.95), ((900, 800), 0.7), ((90, 80), 0), ((3000, 700), 0)]:
         grid, count = (
@@ -83,6 +83,36 @@ def many_particles_at_home_or_anywhere(world: World) -> None:
         homely = random.random(count) < at_home
         positions[homely, 0] = (positions[homely, 0] + world.rank * shape[0]) / 3
         check(world, grid, positions, masses(random, count, 2), 1)
+
+
+def clouds_at_home_go_whole_into_the_tables(world: World) -> None:
+    """Among them are strays, terms too small for the tables, and a cell that must carry. The last box has too many tiles."""
+    random = np.random.default_rng(world.rank)
+    for order, side, components, dtype, layout_order in [
+        (0, (50, 60), 4, "f8", "C"),
+        (1, (30_000,), 5, "f4", "C"),
+        (1, (200, 150), 3, "f8", "F"),
+        (2, (150, 200), 2, "f4", "C"),
+        (1, (40, 30, 50), 1, "f8", "F"),
+        (2, (40, 50, 30), 1, "f8", "C"),
+        (1, (1000, 1500), 1, "f8", "C"),
+    ]:
+        parts, count = (world.size, 1, 1)[: len(side)], 1_500_000 // (order + 1) ** len(side) // components
+        shape = np.multiply(side, parts).tolist()
+        grid = Layout.even_grid(shape, parts, periodic=True, components=components, order=layout_order)
+        positions, values = (
+            random.uniform(-0.01, 1.01, (count, len(side))) * side,
+            masses(random, count, components),
+        )
+        positions[count // 2 :] = positions[count // 2 :] % 1 + 9
+        positions[:, 0] += world.rank * side[0]
+        values[::1000] *= 1e-20
+        check(world, grid, positions, values.astype(dtype), order)
+        ones = world.deposit(grid, positions, np.ones(values.shape, dtype), order=order).local
+        assert (world.deposit(grid, positions, np.ones((), dtype), order=order).local == ones).all()
+    positions[-5] = np.inf
+    with pytest.raises(RoundFailed, match=f"particle {count - 5} is at"):
+        world.deposit(grid, positions, values)
 
 
 def a_cell_outside_is_left_out_if_it_is_skipped_or_gets_nothing(world: World) -> None:
@@ -172,6 +202,6 @@ def one_ranks_bad_input_fails_the_call_everywhere(world: World) -> None:
     assert (world.interpolate(grid, block, good) == 1).all()
 
 
-with coscatter.join(budget="16MiB") as joined:
+with coscatter.join(budget=sys.argv[2]) as joined:
     globals()[sys.argv[1]](joined)
 print("passed")

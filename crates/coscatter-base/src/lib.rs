@@ -18,7 +18,7 @@ mod world_id;
 
 pub use call::gathering::{Gathering, ValuesMut};
 pub use call::spec::{Collective, HaloSpec, Op, Pairs, Purpose, Spec, Type};
-pub use call::writes::{Cells, Input, Next, Values, Writes};
+pub use call::writes::{Cells, Input, Next, Stencils, Values, Writes};
 pub use codec::Malformed;
 pub use commit_state::{CheckpointRecord, CheckpointSpec, CommitState, Outcome, Record};
 pub use disk::{

@@ -64,6 +64,33 @@ pub trait Input: Send {
     fn parts(&self, _count: usize) -> Vec<Box<dyn Input>> {
         Vec::new()
     }
+
+    /// If so, and before any chunk has been left: some more of a float sum's writes that are not in the chunk in hand.
+    ///
+    /// Who asks for any asks for all. Those that it takes are in no chunk of any reading.
+    fn next_stencils(&mut self) -> Result<Option<Stencils<'_>>, BadInput> {
+        Ok(None)
+    }
+}
+
+/// Groups of writes that lie alike, such as the clouds of particles: each in some rows of consecutive cells.
+#[derive(Debug)]
+pub struct Stencils<'a> {
+    /// The number of each one's first cell. For one that is not to be taken, or has not been, it is [`LEFT`](Self::LEFT).
+    pub cells: &'a mut [u64],
+    /// How far from there each row begins.
+    pub rows: &'a [u64],
+    /// The cells of a row.
+    pub width: usize,
+    /// For each cell of each row in turn: the components of all stencils.
+    pub terms: Values<'a>,
+}
+
+impl Stencils<'_> {
+    /// No cell's number.
+    pub const LEFT: u64 = u64::MAX;
+    /// Those of three cells along three axes.
+    pub const MOST_ROWS: usize = 9;
 }
 
 /// What follows a chunk of writes.

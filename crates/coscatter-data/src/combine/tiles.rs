@@ -5,6 +5,8 @@
 //!
 //! Invariant: whether a write is added depends only on that write, and on the tiles that are open.
 
+mod stencils;
+
 use super::accumulator::Accumulator;
 use super::element::Element;
 use super::fold::{And, Extreme, Fold};
@@ -168,16 +170,7 @@ impl Tiles {
         let (scale, values, terms) =
             (self.scale, &all[range.clone()], cast_slice_mut::<_, Limbs>(&mut self.terms));
         prefetch_ahead(all, range);
-        let (done, mut all_fit) = match Simd::current() {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: the processor has the current set, and both include AVX2.
-            Simd::Avx2 | Simd::Avx512 => unsafe { super::sum::x86::split_fours(scale, values, terms) },
-            _ => (0, true),
-        };
-        for (term, &value) in terms[done..].iter_mut().zip(&values[done..]) {
-            let (limbs, fits) = scale.split(value.into());
-            (*term, all_fit) = (limbs, all_fit & fits);
-        }
+        let all_fit = stencils::split((Simd::current(), scale), values, terms);
         if !all_fit {
             let components = self.spec.components as usize;
             // The caller may have changed a value meanwhile, so each term is made again from the reading that judges it.

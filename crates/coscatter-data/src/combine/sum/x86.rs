@@ -80,3 +80,30 @@ pub fn split_fours<T: Copy + Into<f64>>(scale: Scale, values: &[T], terms: &mut 
     }
     (values.len() / 4 * 4, all_fit == 0b1111)
 }
+
+/// The same, eight at a time.
+#[target_feature(enable = "avx512f,avx512dq")]
+#[inline]
+pub fn split_eights<T: Copy + Into<f64>>(scale: Scale, values: &[T], terms: &mut [Limbs]) -> (usize, bool) {
+    let [high, low, limit] =
+        [_mm512_set1_pd(scale.high), _mm512_set1_pd(scale.low), _mm512_set1_pd(scale.limit)];
+    let (offsets, mut all_fit) = (scale.offsets(), u8::MAX);
+    let halves: [__m512i; 2] = cast([0_i64, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15]);
+    for (values, terms) in values.as_chunks::<8>().0.iter().zip(terms.as_chunks_mut::<8>().0) {
+        let mut wide = [0.0; 8];
+        (0..8).for_each(|at| wide[at] = values[at].into());
+        let eight: __m512d = cast(wide);
+        let upper = _mm512_add_pd(eight, high);
+        let rest = _mm512_sub_pd(eight, _mm512_sub_pd(upper, high));
+        let lower = _mm512_add_pd(rest, low);
+        let is_exact = _mm512_cmp_pd_mask::<_CMP_EQ_OQ>(_mm512_sub_pd(lower, low), rest);
+        all_fit &= _mm512_mask_cmp_pd_mask::<_CMP_LT_OQ>(is_exact, _mm512_abs_pd(eight), limit);
+        let highs = _mm512_sub_epi64(cast(upper), _mm512_set1_epi64(offsets[0]));
+        let lows = _mm512_sub_epi64(cast(lower), _mm512_set1_epi64(offsets[1]));
+        *terms = cast([
+            _mm512_permutex2var_epi64(highs, halves[0], lows),
+            _mm512_permutex2var_epi64(highs, halves[1], lows),
+        ]);
+    }
+    (values.len() / 8 * 8, all_fit == u8::MAX)
+}

@@ -3,6 +3,8 @@
 //! Invariant: every reading of the same input leaves the same writes. Only the first adds the others. Should the input
 //! change, the partitioner's checksum shows whether what is left has.
 
+mod stencils;
+
 use super::SLOTS_A_WRITE;
 use crate::combine::{Accumulator, BATCH_WRITES, NoMemory, Tiles};
 use crate::flow::accumulators::{Accumulators, Use};
@@ -133,6 +135,9 @@ pub(super) struct Reader {
     earlier: usize,
     read: usize,
     left: usize,
+    /// Whether the input may have more stencils, and the writes of those that were taken.
+    has_stencils: bool,
+    stencil_writes: usize,
     /// Of the glance: the writes that would be left, and all.
     glanced: (usize, usize),
     is_first: bool,
@@ -218,6 +223,8 @@ impl Reader {
             earlier: 0,
             read: 0,
             left: 0,
+            has_stencils: true,
+            stencil_writes: 0,
             glanced: (1 + glanced - taken, glanced),
             is_first: true,
             checksums: Default::default(),
@@ -237,8 +244,9 @@ impl Reader {
     /// How many of the input's so many `values` it will leave, to judge by what it has seen.
     pub fn expected_values(&self, values: usize) -> usize {
         // The glance covers all of the input, so it counts for more than its few writes.
-        let [left, seen] = [(self.left, self.glanced.0), (self.earlier + self.read, self.glanced.1)]
-            .map(|(read, glanced)| (read + glanced * WRITES_A_GLANCE) as f64);
+        let [left, seen] =
+            [(self.left, self.glanced.0), (self.stencil_writes + self.earlier + self.read, self.glanced.1)]
+                .map(|(read, glanced)| (read + glanced * WRITES_A_GLANCE) as f64);
         (values as f64 * left / seen) as usize
     }
 
@@ -248,8 +256,11 @@ impl Reader {
             let (offset, shift) = (self.offset, context.routes.tiling.shift());
             let tables =
                 self.tiles.take_tables()?.map(|(tile, table)| (offset + ((tile as u64) << shift), table));
-            self.filled =
-                (tables.collect(), (self.earlier + self.read - self.left) * context.spec.components as usize);
+            self.filled = (
+                tables.collect(),
+                (self.stencil_writes + self.earlier + self.read - self.left)
+                    * context.spec.components as usize,
+            );
         }
         Ok(())
     }
@@ -275,6 +286,10 @@ impl Reader {
     ) -> Result<Step, ExchangeError> {
         let layout = context.routes.tiling.layout();
         self.effort = 0;
+        if self.take_stencils(context, input, accumulators)? {
+            self.leftovers.clear();
+            return Ok(Step::Paused);
+        }
         while self.effort == 0 || self.has_room(context) {
             let next = match self.read == layout.count(input.writes().cells) {
                 true if input.expected_values().is_some() => Some(input.next_chunk()?),
@@ -312,11 +327,10 @@ impl Reader {
         }
     }
 
-    /// The same within the chunk in hand.
-    fn read(
+    /// Opens the tiles that are open from the start, unless it has.
+    fn begin_reading(
         &mut self,
         context: &Context,
-        input: &dyn Input,
         accumulators: &Shared<&mut Accumulators>,
     ) -> Result<(), ExchangeError> {
         if self.lacking.is_empty() {
@@ -325,6 +339,17 @@ impl Reader {
             (0..self.lacking.len())
                 .try_for_each(|tile| self.open_if_due(context, tile, accumulators).map(drop))?;
         }
+        Ok(())
+    }
+
+    /// The same within the chunk in hand.
+    fn read(
+        &mut self,
+        context: &Context,
+        input: &dyn Input,
+        accumulators: &Shared<&mut Accumulators>,
+    ) -> Result<(), ExchangeError> {
+        self.begin_reading(context, accumulators)?;
         let (layout, writes) = (context.routes.tiling.layout(), input.writes());
         let (count, components) = (layout.count(writes.cells), layout.components() as usize);
         let columns = [index_halves(writes.cells), cast_slice(writes.values.bytes())]
@@ -403,7 +428,7 @@ impl Reader {
         self.lacking[tile] = self.lacking[tile].saturating_sub((self.open_tiles < self.most_tiles).into());
         let opens = self.lacking[tile] == 0;
         self.open_tiles += usize::from(opens);
-        if opens && self.is_first {
+        if opens && self.is_first && !self.tiles.is_open(tile) {
             let table = accumulators.lock().take(context, context.routes.tiling.slots(), Use::Own)?;
             self.tiles.open(tile, table);
         }

@@ -5,10 +5,11 @@
 //!
 //! Invariant: each position is read once, and a share depends on nothing but that position.
 
+use bytemuck::{Pod, Zeroable};
 use coscatter_base::{BadInput, Cells, Layout, Values};
 use coscatter_os::cpu::{at_full_speed, prefetch_ahead};
 use std::array::from_fn;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 /// The most particles in a batch.
 pub(super) const BATCH: usize = 128;
@@ -65,11 +66,12 @@ impl Mesh {
 
     /// How far a corner lies from the first, along each axis.
     pub fn steps(&self, corner: usize) -> [usize; AXES] {
-        let (width, mut rest, mut steps) = (self.cloud.width(), corner, [0; AXES]);
-        for step in steps[..self.layout.dimensions()].iter_mut().rev() {
-            (*step, rest) = (rest % width, rest / width);
-        }
-        steps
+        let [slow, middle, fast] = match self.cloud {
+            Cloud::Nearest => [0; AXES],
+            Cloud::Linear => [corner / 4, corner / 2 % 2, corner % 2],
+            Cloud::Quadratic => [corner / 9, corner / 3 % 3, corner % 3],
+        };
+        [[fast, 0, 0], [middle, fast, 0], [slow, middle, fast]][self.layout.dimensions() - 1]
     }
 
     /// How many particles have these `positions`.
@@ -113,10 +115,8 @@ impl Indices {
 }
 
 /// The clouds of a batch. Like positions, its arrays have the axes of each particle next to each other.
+#[repr(C, align(64))]
 pub(super) struct Clouds {
-    pub count: usize,
-    /// Whether it is known that every cell is one of the layout's.
-    pub is_inside: bool,
     positions: [f64; AXES * BATCH],
     /// The indices of the first corner, from 0.
     pub firsts: [i64; AXES * BATCH],
@@ -124,6 +124,23 @@ pub(super) struct Clouds {
     factors: [[f64; AXES * BATCH]; 3],
     /// The least of `firsts` that need no closer look, and how many do not.
     usual: [[i64; AXES * BATCH]; 2],
+    pub count: usize,
+    /// Whether it is known that every cell is one of the layout's.
+    pub is_inside: bool,
+}
+
+/// Those of one corner of a batch. A vector that straddles two lines of the cache takes twice as long.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct Shares([f64; BATCH]);
+
+impl Deref for Shares {
+    type Target = [f64; BATCH];
+
+    #[inline(always)]
+    fn deref(&self) -> &[f64; BATCH] {
+        &self.0
+    }
 }
 
 impl Clouds {
@@ -158,14 +175,10 @@ impl Clouds {
     /// The same for any few of them.
     pub fn load_picked(&mut self, mesh: &Mesh, positions: Values, particles: &[usize]) -> Result<(), String> {
         let dimensions = mesh.layout.dimensions();
-        for (to, particle) in self.positions.chunks_exact_mut(dimensions).zip(particles) {
-            for (to, at) in to.iter_mut().zip(particle * dimensions..) {
-                *to = match positions {
-                    Values::F32(all) => all[at].into(),
-                    Values::F64(all) => all[at],
-                    _ => unreachable!("positions are floats"),
-                };
-            }
+        match positions {
+            Values::F32(all) => pick((all, dimensions), particles, &mut self.positions, f64::from),
+            Values::F64(all) => pick((all, dimensions), particles, &mut self.positions, |it| it),
+            _ => unreachable!("positions are floats"),
         }
         self.spread(mesh, particles.len(), &|nth| particles[nth])
     }
@@ -245,13 +258,14 @@ impl Clouds {
     }
 
     /// Each particle's share of a corner: the product of its factors, from the first axis to the last.
-    pub fn shares(&self, mesh: &Mesh, corner: usize, out: &mut [f64; BATCH]) {
+    pub fn shares(&self, mesh: &Mesh, corner: usize, out: &mut Shares) {
         #[inline(always)]
         fn of<const D: usize>(factors: [&[f64; AXES * BATCH]; AXES], out: &mut [f64]) {
             for (nth, out) in out.iter_mut().enumerate() {
                 *out = (1..D).fold(factors[0][D * nth], |share, axis| share * factors[axis][D * nth + axis]);
             }
         }
+        let out = &mut out.0;
         let factors = mesh.steps(corner).map(|step| &self.factors[step]);
         at_full_speed(
             #[inline(always)]
@@ -298,8 +312,8 @@ impl Clouds {
     pub fn judge(
         &self,
         mesh: &Mesh,
-        (cells, shares): (Cells, &[f64; BATCH]),
-        first_particle: usize,
+        (cells, shares): (Cells, &Shares),
+        particles: &[usize],
     ) -> Result<[bool; BATCH], String> {
         let (layout, first_index) = (&mesh.layout, mesh.first_index.cast_unsigned());
         if mesh.has_gaps() && layout.number(cells, first_index, 0, &mut [0; BATCH][..self.count]).is_ok() {
@@ -309,7 +323,7 @@ impl Clouds {
         layout.for_runs_inside((cells, first_index), 0..self.count, &mut |run| are_inside[run].fill(true));
         let is_bad = |&nth: &usize| !are_inside[nth] && shares[nth] != 0.0 && !mesh.skips_outside;
         let Some(nth) = (0..self.count).find(is_bad) else { return Ok(are_inside) };
-        let name = self.name(mesh, nth, first_particle + nth);
+        let name = self.name(mesh, nth, particles[nth]);
         let axis = match layout.number(cells, first_index, nth, &mut [0]) {
             Err(BadInput::InGap { .. }) => {
                 return Err(format!("{name}, and reaches into a gap between the boxes"));
@@ -323,10 +337,25 @@ impl Clouds {
 }
 
 // SAFETY: all its fields are numbers or flags.
-unsafe impl bytemuck::Zeroable for Clouds {}
+unsafe impl Zeroable for Clouds {}
 
 #[inline(always)]
 fn widen<P: Copy + Into<f64>>(all: &[P], range: Range<usize>, out: &mut [f64]) {
     prefetch_ahead(all, range.clone());
     out.iter_mut().zip(&all[range]).for_each(|(out, &it)| *out = it.into());
+}
+
+/// Fills `out` with the numbers of the `picked` particles, of which each has so many in `all`.
+pub(super) fn pick<A: Copy, B>(
+    (all, each): (&[A], usize),
+    picked: &[usize],
+    out: &mut [B],
+    convert: impl Fn(A) -> B,
+) {
+    let mut done = 0;
+    for run in picked.chunk_by(|one, next| one + 1 == *next) {
+        let numbers = &all[run[0] * each..][..run.len() * each];
+        out[done..].iter_mut().zip(numbers).for_each(|(out, &it)| *out = convert(it));
+        done += numbers.len();
+    }
 }

@@ -2,10 +2,12 @@
 //!
 //! journal/deposit.md has the options.
 
+mod bitmap;
 mod clouds;
 mod interpolation;
 mod scratch;
 mod terms;
+mod window;
 
 pub use clouds::Cloud;
 
@@ -22,7 +24,8 @@ use coscatter_base::{BadInput, Collective, Fault, Layout, Op, Values};
 use coscatter_core::node::{Call, Refusal};
 use coscatter_data::combine::Element;
 use interpolation::Interpolation;
-use terms::{Reading, Terms};
+use std::sync::Arc;
+use terms::{Particles, Terms};
 
 /// An interpolation's gathers take up to this part of the budget. Smaller ones would be many, and ask for a hot cell in each.
 const GATHERS_A_BUDGET: u64 = 8;
@@ -52,7 +55,7 @@ impl World {
     /// Sums the `values` of particles into the cells round their `positions`, in a new array. Collective.
     ///
     /// A position has a number for each axis, in cells, and may lie in any rank's box. This is a [scatter](World::scatter)
-    /// of each value times each share of its [`Cloud`], with the same bits and promises, but it never holds all those terms.
+    /// of each value times each share of its [`Cloud`], with the same bits and promises, but in place of those terms it holds two bits a particle.
     ///
     /// # Errors
     /// Those of a scatter. It is bad input if a position is not finite, or has a share in a cell that the layout lacks.
@@ -88,17 +91,14 @@ impl World {
         let (_call, chunk_bytes) = (crate::OneCall::enter(), self.job_config.chunk_bytes());
         self.engine.requests.check_may_call()?;
         spare::make_room();
-        let answer = input::lend_typed(positions, values, |particles| {
-            let reading = with_default_floats(|| {
-                let mesh = mesh((layout, cloud), &options)?;
-                let terms = Terms::new(mesh, (particles, options.has_single_value), chunk_bytes)?;
-                let values = terms.values();
-                Ok((Reading::new(terms, chunk_bytes)?, values))
+        let answer = input::lend_typed(positions, values, |arrays| {
+            let terms = with_default_floats(|| {
+                let (mesh, arrays) = (mesh((layout, cloud), &options)?, (arrays, options.has_single_value));
+                Terms::new(Arc::new(Particles::new((mesh, self.rank()), arrays, chunk_bytes)?), (0, 1))
             });
-            let (reading, values) =
-                reading.map_err(|why| self.engine.requests.fail(brief(why), options.deadline))?;
-            self.expect_scatter(layout, values);
-            let (spec, input) = (options.spec(layout, Op::Sum), Box::new(reading));
+            let terms = terms.map_err(|why| self.engine.requests.fail(brief(why), options.deadline))?;
+            self.expect_scatter(layout, terms.values());
+            let (spec, input) = (options.spec(layout, Op::Sum), Box::new(terms));
             self.call(Call::Scatter { spec, layout: layout.clone(), input }, options.deadline)
         })?;
         Scattered::new(&self.engine.requests, self.rank, layout, answer)
