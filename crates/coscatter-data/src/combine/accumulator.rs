@@ -111,6 +111,13 @@ impl Accumulator {
         if let AnyTable::Exact(sum) = &mut self.table { sum.pin(scale) } else { true }
     }
 
+    /// Says that several terms will come for each slot that is written, until it is emptied again. A bad guess costs only time.
+    pub fn expect_repeats(&mut self) {
+        if let AnyTable::Exact(sum) = &mut self.table {
+            sum.has_repeats = true;
+        }
+    }
+
     /// The number of slots.
     pub fn slots(&self) -> usize {
         self.slots

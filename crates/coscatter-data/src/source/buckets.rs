@@ -5,8 +5,9 @@
 //! A table for combining has room for sums of a few words. A tile whose sums need more is sorted into *parts*, each of which is
 //! combined in a small table that holds any sum.
 
+use super::input;
 use super::pool::Pages;
-use crate::combine::{Accumulator, Entry, Run};
+use crate::combine::{Accumulator, Entry, LIMB_BINADES, Run};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget::COMBINING_SLOT_BYTES;
 use crate::flow::context::{Context, LEAST_REPEATS};
@@ -14,13 +15,18 @@ use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::flow::slim::Slim;
 use crate::plan::{Bucket, Tiling};
-use coscatter_base::Rank;
+use coscatter_base::{Op, Rank, Values};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 const FEWEST_COMBINED: usize = 64;
 /// The most entries in which repeats are looked for, before they are counted.
 const GLANCE: usize = 256;
+/// Wide sums may have to move the digits of all slots. With an entry for so many, that costs less than listing and sorting the terms.
+const SLOTS_A_PLANED_ENTRY: usize = 16;
+/// So many of a tile's values show how wide its sums are. Values in a few clusters make short sums, so no more words are expected than these.
+const GLANCED_VALUES: usize = 32;
+const MOST_EXPECTED_WORDS: usize = 8;
 
 /// A tile's buckets, and its spans.
 pub(super) type Tile<'a> = (&'a [Bucket], &'a [Span]);
@@ -45,10 +51,29 @@ pub(super) fn entries_in(spans: &[Span]) -> usize {
     spans.iter().map(|span| span.extent.len as usize).sum()
 }
 
+/// Whether `spans` have several entries for each word that their sums will take.
+pub(super) fn is_worth_combining(context: &Context, pool: &mut Pages, spans: &[Span], slots: usize) -> bool {
+    if !has_many_repeats(pool, spans, slots) {
+        return false;
+    } else if context.spec.op != Op::Sum || !context.spec.ty.is_float() {
+        return true;
+    }
+    let glanced = pool.entries(spans[0].extent).iter().take(GLANCED_VALUES);
+    let binades = input::binades(Values::F64(&Vec::from_iter(glanced.map(|it| f64::from_bits(it.word)))));
+    let words = MOST_EXPECTED_WORDS.min(1 + usize::from(binades).div_ceil(f64::MANTISSA_DIGITS as usize));
+    // A table's scale leaves a quarter of its limbs' range for the sums.
+    binades <= LIMB_BINADES / 4 * 3 || has_repeats(pool, (spans, slots), LEAST_REPEATS * words)
+}
+
 /// Whether `spans` have several entries for each slot that they write.
 pub(super) fn has_many_repeats(pool: &mut Pages, spans: &[Span], slots: usize) -> bool {
+    has_repeats(pool, (spans, slots), LEAST_REPEATS)
+}
+
+/// Whether they have at `least` so many.
+fn has_repeats(pool: &mut Pages, (spans, slots): (&[Span], usize), least: usize) -> bool {
     let count = entries_in(spans);
-    if count < FEWEST_COMBINED || count >= LEAST_REPEATS * slots {
+    if count < FEWEST_COMBINED || count >= least * slots {
         return count >= FEWEST_COMBINED;
     }
     // The birthday problem: entries on so few slots would collide this often in a glance. Most tiles stop here.
@@ -74,12 +99,12 @@ pub(super) fn has_many_repeats(pool: &mut Pages, spans: &[Span], slots: usize) -
             *word |= bit;
         }
         read += span.extent.len as usize;
-        if LEAST_REPEATS * distinct >= count {
+        if least * distinct >= count {
             return false;
         }
         if read >= judged.0 + 4 * GLANCE {
             let to_come = (distinct - judged.1) * (count - read) / (read - judged.0);
-            if LEAST_REPEATS * (distinct + to_come) < count {
+            if least * (distinct + to_come) < count {
                 break;
             }
             judged = (read, distinct);
@@ -169,6 +194,9 @@ impl Cutter {
         (buckets, spans): Tile,
         out: &mut Vec<Span>,
     ) -> Result<bool, ExchangeError> {
+        if SLOTS_A_PLANED_ENTRY * entries_in(spans) >= table.slots() {
+            table.expect_repeats();
+        }
         let (mut added, mut count) = (0, 0);
         while added < spans.len() && table.bytes() <= limits.table_bytes {
             pool.prefetch(&spans[added + 1..]);

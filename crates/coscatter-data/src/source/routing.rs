@@ -101,7 +101,7 @@ impl Job<'_> {
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
             let (tile, is_first) = ((&buckets[..], spans), matches!(self.tables, Tables::Any(_)));
-            if !stays && buckets::has_many_repeats(pages, spans, width) {
+            if !stays && buckets::is_worth_combining(context, pages, spans, width) {
                 effort += entries;
                 match &mut self.tables {
                     Tables::Any(tables) => self.cutter.combine(context, (pages, tables), tile, &mut cut)?,

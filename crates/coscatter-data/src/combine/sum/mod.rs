@@ -80,6 +80,8 @@ pub(super) struct ExactSum {
     list: Vec<Listed>,
     /// Whether it has all finite terms, and the limbs are zero.
     is_listed: bool,
+    /// Whether its terms are known to repeat their slots, so that few in such a list would be their own sum.
+    pub(super) has_repeats: bool,
     /// How many writes it has had, at least.
     writes: usize,
     touched: Touched,
@@ -102,6 +104,7 @@ impl ExactSum {
             planes: Planes::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>())?,
             list,
             is_listed: false,
+            has_repeats: false,
             writes: 0,
             touched: Touched::new(slots)?,
             is_marked: true,
@@ -247,7 +250,7 @@ impl ExactSum {
         let (scale, groups) = (self.scale(), if self.is_listed { 0 } else { self.planes.slots() / 64 });
         let parts = |limbs| <[f64; 2]>::from(scale.nearest(limbs)).map(f64::to_bits);
         let listed = self.list.len() + 2 * count_ones(&self.touched.words()[..groups]);
-        self.is_listed = !self.is_listed && listed.max(self.writes) < self.list_room();
+        self.is_listed = !self.is_listed && !self.has_repeats && listed.max(self.writes) < self.list_room();
         for (nth, &touched) in self.touched.words()[..groups].iter().enumerate() {
             for slot in ones(touched).map(|bit| 64 * nth + bit) {
                 if self.is_listed {
@@ -303,7 +306,7 @@ impl ExactSum {
     /// Begins again, once every limb, digit and mark is zero.
     fn reset(&mut self) {
         self.planes.close();
-        (self.is_listed, self.is_pinned) = (false, false);
+        (self.is_listed, self.is_pinned, self.has_repeats) = (false, false, false);
         self.list.clear();
         self.list.shrink_to(self.list_room());
         (self.scale, self.writes, self.is_marked, self.infinities) = (None, 0, true, Vec::new());
