@@ -168,3 +168,8 @@ The trial's plain TCP, with no computing. Each row is one job.
 | one message, after an ask, with 16 admitted at once | 1.75 | 1.55, 1.59 | 32, 31, 31 |
 
 Even without credit or acknowledgements, seven pieces cost a third more packets, and about 15% more time than the first row's two good steps. Its third was not traced. An ask costs 3 packets a MB, and nearly as much time.
+
+## Third question: where does a host's processor time go now, and what is a step once slow hosts are replaced?
+
+Our code takes 55 ns a write on real hosts and about 37 in the mirror, and only a profile at the real fan-out can say where the rest is.
+And one machine can't show what a step takes once [the starved hosts have been replaced](replacing-slow-hosts.md). We profile usual and slow hosts among 256, and then run 250 beside 6 spares.
