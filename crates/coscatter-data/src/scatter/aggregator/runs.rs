@@ -5,7 +5,7 @@
 use super::record::{self, ENCODED_BYTES, Encoder, Job};
 use crate::combine::{Accumulator, Run, Sorter};
 use crate::flow::accumulators::{Accumulators, Use};
-use crate::flow::context::Context;
+use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::flow::inbox::{Inbox, Inboxes, Loan};
 use crate::flow::message::{Form, Header, Stage};
@@ -45,7 +45,7 @@ fn threads(context: &Context) -> usize {
 impl Runs {
     /// Whether a `job` that has not been begun is one for the threads.
     pub fn suits(context: &Context, job: &Job, inbox: &Inbox) -> bool {
-        let most = || Slim::most_entries(context);
+        let most = || 4 * QUANTUM;
         matches!((job.header.form, job.from.0, job.added), (Form::Run, Stage::Gateway, 0))
             && job.usage == Use::Combining
             && !job.is_tagged
@@ -64,8 +64,8 @@ impl Runs {
 
     /// Takes all that has come for the job's bucket. Gives the effort.
     pub fn take(&mut self, context: &Context, mut job: Job, inbox: &mut Inbox) -> Result<usize, Malformed> {
-        let (mut loans, most) = (Vec::new(), Slim::most_entries(context));
-        while let Some(loan) = inbox.borrow(context, job.from.1, most)? {
+        let mut loans = Vec::new();
+        while let Some(loan) = inbox.borrow(context, job.from.1, QUANTUM)? {
             job.added += loan.entries() as u64;
             loans.push(loan);
         }
