@@ -14,6 +14,9 @@ use std::ops::Range;
 /// In a stripe each, its pages would need a page table each, and would all compete for the same sets of the cache.
 const MIXED_BYTES: usize = 64 << 10;
 
+/// A round stocks half as much as its input takes, or this. Hundreds of ranks that touch several inputs' worth at once stall their host.
+const LEAST_STOCKING_BYTES: usize = 8 << 20;
+
 /// A pool that is too small to give each local rank a huge page has one stripe for each.
 fn stripe_bytes(pool_bytes: usize, local_ranks: usize) -> usize {
     pool_bytes.div_ceil(local_ranks).clamp(1, HUGE_PAGE_BYTES)
@@ -61,6 +64,8 @@ pub(super) struct Stripes {
     enough: usize,
     /// As much of that input as an earlier round had too.
     steady_bytes: usize,
+    /// How much more this round may touch ahead of need.
+    stocking_bytes: usize,
     /// Where the last open stripe ends.
     reach_bytes: usize,
     /// So many more pages come from the first stripe, for any reader.
@@ -93,6 +98,7 @@ impl Stripes {
             is_awaited: false,
             enough,
             steady_bytes,
+            stocking_bytes: (steady_bytes / 2).max(LEAST_STOCKING_BYTES),
             arenas,
             is_open,
             base_bytes,
@@ -163,9 +169,13 @@ impl Stripes {
         let wanted = (self.steady_bytes * SHARES / local_ranks.max(SHARES)).min(self.stripe_bytes);
         let stripes = (self.steady_bytes.div_ceil(self.stripe_bytes) + local_ranks).min(self.is_open.len());
         stocked.resize(stocked.len().max(stripes), 0);
-        let stripe = stocked[..stripes].iter().position(|&bytes| bytes < wanted)?;
+        let stripe = stocked[..stripes]
+            .iter()
+            .position(|&bytes| bytes < wanted)
+            .filter(|_| self.stocking_bytes > 0)?;
         let (start, done) = (stripe * self.stripe_bytes, std::mem::replace(&mut stocked[stripe], wanted));
         let [start, end] = [done, wanted].map(|bytes| self.base_bytes + self.pool_bytes.min(start + bytes));
+        self.stocking_bytes = self.stocking_bytes.saturating_sub(end - start);
         Some(start..end)
     }
 

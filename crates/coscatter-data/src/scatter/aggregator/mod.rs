@@ -14,7 +14,7 @@ mod runs;
 
 use crate::combine::{Accumulator, NEW_SLOT_BYTES};
 use crate::flow::accumulators::{Accumulators, Use};
-use crate::flow::context::{Context, QUANTUM};
+use crate::flow::context::Context;
 use crate::flow::error::ExchangeError;
 use crate::flow::gateway;
 use crate::flow::inbox::{Inbox, Inboxes, Turn};
@@ -65,7 +65,9 @@ impl Aggregator {
         context: &Context,
         tools: (&mut Outbox, &Inboxes, &mut Accumulators),
     ) -> Result<(), ExchangeError> {
-        self.runs.send(context, tools, &mut self.encoder).inspect_err(|_| self.has_failed = true)
+        self.runs
+            .send(context, tools, (&mut self.encoder, &mut self.held))
+            .inspect_err(|_| self.has_failed = true)
     }
 
     fn make_records(
@@ -75,8 +77,12 @@ impl Aggregator {
         copies: &mut Copies,
     ) -> Result<bool, ExchangeError> {
         let mut effort = 0;
-        while effort < QUANTUM * context.crew.threads() && !outbox.is_full() {
+        while effort < self.runs.quantum(context) && !outbox.is_full() {
             if self.job.is_none() {
+                let next = || self.next_turn(context, outbox, inboxes);
+                if self.runs.table_bytes > 0 && next().is_some_and(|(turn, _)| self.runs.hides(turn)) {
+                    self.send_runs(context, (outbox, inboxes, accumulators))?;
+                }
                 self.job = self.next_job(context, (outbox, inboxes, accumulators))?;
             }
             let Some(mut job) = self.job.take() else { break };
@@ -90,7 +96,11 @@ impl Aggregator {
                 break;
             }
             if is_for_threads {
-                effort += 64 + self.runs.take(context, job, inbox)?;
+                effort += 64
+                    + self
+                        .runs
+                        .take(context, job, (inbox, accumulators))
+                        .inspect_err(|_| self.has_failed = true)?;
                 continue;
             }
             outbox.lap_end = context.lap(turn.sweep).end;
@@ -190,7 +200,7 @@ impl Aggregator {
         let is_wanted = is_streamed && self.room_bytes > 0 && job.slots > 0;
         let slot_bytes =
             if job.usage == Use::Merging { context.budget.slot_bytes as usize } else { NEW_SLOT_BYTES };
-        let has_room = self.held.bytes() + job.slots * slot_bytes <= self.room_bytes;
+        let has_room = self.held.bytes() + self.runs.table_bytes + job.slots * slot_bytes <= self.room_bytes;
         job.is_held = is_wanted && (has_room || self.held.has(turn));
         if is_wanted
             && !job.is_held
@@ -199,7 +209,9 @@ impl Aggregator {
             job = new_job(context, outbox, inboxes, ((rival, true), stage))?;
         }
         if let Some(Sums { table, added }) = self.held.take(job.from.1, context, accumulators) {
-            table.warm_up(|most| inboxes[stage].count(job.from.1, most));
+            table.warm_up(|most| {
+                if context.crew.threads() > 1 { 0 } else { inboxes[stage].count(job.from.1, most) }
+            });
             (job.table, job.added) = (Some(table), added);
         }
         if job.is_held || job.table.is_some() {

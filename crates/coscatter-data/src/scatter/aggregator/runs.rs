@@ -1,34 +1,42 @@
 //! Buckets that a rank with several threads merges and encodes side by side. Their records then join the outbox in their order.
 //!
+//! A bucket whose sums are [held](super::held) brings its own table, and is only added to.
+//!
 //! Invariant: they are sent before any other bucket is begun, and before the aggregator's quantum ends.
 
+use super::held::{Held, Sums};
 use super::record::{self, ENCODED_BYTES, Encoder, Job};
 use crate::combine::{Accumulator, Run, Sorter};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
-use crate::flow::inbox::{Inbox, Inboxes, Loan};
+use crate::flow::inbox::{Inbox, Inboxes, Loan, Turn};
 use crate::flow::message::{Form, Header, Stage};
 use crate::flow::outbox::Outbox;
 use crate::flow::slim::Slim;
 use crate::flow::threads::Scratch;
-use coscatter_base::Malformed;
 use coscatter_os::Shared;
 
 /// What a sorter takes for each entry that it may have.
 const SORTED_BYTES: usize = 48;
 
+/// A longer bucket takes several quanta.
+const MOST_ENTRIES: usize = 8 * QUANTUM;
+
 struct Bucket {
     job: Job,
     loans: Vec<Loan>,
-    /// Each with its entries.
+    /// Each with its entries. A table that stays has none.
     records: Result<Vec<(Vec<u8>, usize)>, ExchangeError>,
 }
 
 #[derive(Default)]
 pub(super) struct Runs {
     buckets: Vec<Bucket>,
+    /// The entries that may leave, all that are to be added, and what the buckets' own tables take.
     entries: usize,
+    effort: usize,
+    pub table_bytes: usize,
     /// Those of the further threads.
     sorters: Vec<Sorter>,
 }
@@ -43,15 +51,30 @@ fn threads(context: &Context) -> usize {
 }
 
 impl Runs {
-    /// Whether a `job` that has not been begun is one for the threads.
+    /// Whether a `job` is one for the threads.
     pub fn suits(context: &Context, job: &Job, inbox: &Inbox) -> bool {
-        let most = || 4 * QUANTUM;
-        matches!((job.header.form, job.from.0, job.added), (Form::Run, Stage::Gateway, 0))
-            && job.usage == Use::Combining
+        let is_fit = match job.usage {
+            Use::Combining => job.added == 0,
+            // One that gives way must do so at once.
+            Use::Holding => !job.is_draining && job.is_held == job.header.is_streamed,
+            _ => false,
+        };
+        is_fit
+            && matches!((job.header.form, job.from.0), (Form::Run, Stage::Gateway))
             && !job.is_tagged
             && job.slots > 0
             && threads(context) > 1
-            && inbox.count(job.from.1, most() + 1) <= most()
+            && inbox.count(job.from.1, MOST_ENTRIES + 1) <= MOST_ENTRIES
+    }
+
+    /// Whether the tables that are to be held must be back in their place before this turn is chosen.
+    pub fn hides(&self, (turn, is_streamed): (Turn, bool)) -> bool {
+        self.buckets.iter().any(|it| it.job.is_held && (!is_streamed || it.job.from.1 == turn))
+    }
+
+    /// The effort at which the aggregator's quantum ends. Each thread should have several buckets.
+    pub fn quantum(&self, context: &Context) -> usize {
+        context.crew.threads() * QUANTUM * if self.buckets.is_empty() { 1 } else { 4 }
     }
 
     /// Whether it could take such a job too. The outbox must hold all, and see where a long turn begins.
@@ -63,16 +86,26 @@ impl Runs {
     }
 
     /// Takes all that has come for the job's bucket. Gives the effort.
-    pub fn take(&mut self, context: &Context, mut job: Job, inbox: &mut Inbox) -> Result<usize, Malformed> {
-        let mut loans = Vec::new();
+    pub fn take(
+        &mut self,
+        context: &Context,
+        mut job: Job,
+        (inbox, accumulators): (&mut Inbox, &mut Accumulators),
+    ) -> Result<usize, ExchangeError> {
+        if job.is_held && job.table.is_none() {
+            job.table = Some(accumulators.take(context, job.slots, job.usage)?);
+        }
+        let (mut loans, mut entries) = (Vec::new(), 0);
         while let Some(loan) = inbox.borrow(context, job.from.1, QUANTUM)? {
-            job.added += loan.entries() as u64;
+            entries += loan.entries();
             loans.push(loan);
         }
-        let entries = job.added as usize;
-        self.entries += entries;
+        job.added += entries as u64;
+        let leaving = if job.is_held { 0 } else { (job.added as usize).min(2 * job.slots) };
+        (self.entries, self.effort) = (self.entries + leaving, self.effort + entries + 3 * leaving);
+        self.table_bytes += job.table.as_ref().map_or(0, Accumulator::bytes);
         self.buckets.push(Bucket { job, loans, records: Ok(Vec::new()) });
-        Ok(entries)
+        Ok(entries + leaving)
     }
 
     /// Encodes and sends all that it has taken. The first thread has the `encoder`'s buffers.
@@ -80,16 +113,14 @@ impl Runs {
         &mut self,
         context: &Context,
         (outbox, inboxes, accumulators): (&mut Outbox, &Inboxes, &mut Accumulators),
-        encoder: &mut Encoder,
+        (encoder, held): (&mut Encoder, &mut Held),
     ) -> Result<(), ExchangeError> {
         if self.buckets.is_empty() {
             return Ok(());
         }
         let (slots, most) = (context.routes.tiling.slots(), record::most_encoded(outbox, false));
-        let others = threads(context)
-            .min(self.buckets.len())
-            .min(context.threads_for(4 * std::mem::take(&mut self.entries)))
-            - 1;
+        let others = threads(context).min(self.buckets.len()).min(context.threads_for(self.effort)) - 1;
+        (self.entries, self.effort, self.table_bytes) = (0, 0, 0);
         self.sorters.resize_with(self.sorters.len().max(others), || Sorter::new(slots));
         let (mut table, (sorter, run)) =
             (accumulators.take(context, slots, Use::Combining)?, encoder.buffers(slots));
@@ -102,8 +133,12 @@ impl Runs {
         let (queue, inbox) = (Shared::new(self.buckets.iter_mut()), &inboxes[Stage::Gateway]);
         context.crew.each(&mut hands, |(sorter, tables)| {
             while let Some(bucket) = queue.next() {
-                let mut encode = |table: &mut _, run: &mut _| {
-                    encode((context, inbox, most), &bucket.loans, (sorter, table, run))
+                let Bucket { job: Job { table: own, is_held, .. }, loans, .. } = bucket;
+                let mut encode = |table: &mut _, run: &mut _| match own {
+                    Some(own) => {
+                        encode((context, inbox, most), loans, (Way::Own { stays: *is_held }, own, run))
+                    }
+                    None => encode((context, inbox, most), loans, (Way::Lent(sorter), table, run)),
                 };
                 bucket.records = match tables {
                     Tables::First(table, run) => encode(table, run),
@@ -113,6 +148,13 @@ impl Runs {
         });
         for Bucket { job, records, .. } in std::mem::take(&mut self.buckets) {
             let records = records?;
+            match job.table {
+                Some(table) if records.is_empty() => {
+                    held.put(job.from.1, Sums { table, added: job.added }, context, accumulators)
+                }
+                Some(table) => accumulators.put(context, table, job.usage, false),
+                None => {}
+            }
             outbox.lap_end = context.lap(job.from.1.sweep).end;
             for (left, (encoded, entries)) in (0..records.len()).rev().zip(records) {
                 let header = Header { counted: if left == 0 { job.added } else { 0 }, ..job.header };
@@ -129,13 +171,22 @@ enum Tables<'a> {
     Slim(&'a mut Slim),
 }
 
-/// The records, of up to `most` entries, for a bucket's `loans`.
+/// Whose table a bucket is added to.
+enum Way<'a> {
+    Own {
+        stays: bool,
+    },
+    /// Its thread's, or if it has few entries, that thread's sorter.
+    Lent(&'a mut Sorter),
+}
+
+/// The records, of up to `most` entries, for a bucket's `loans`. A table that outgrows a slim one is emptied, and does not stay.
 fn encode(
     (context, inbox, most): (&Context, &Inbox, usize),
     loans: &[Loan],
-    (sorter, table, run): (&mut Sorter, &mut Accumulator, &mut Run),
+    (way, table, run): (Way, &mut Accumulator, &mut Run),
 ) -> Result<Vec<(Vec<u8>, usize)>, ExchangeError> {
-    let mut records = Vec::new();
+    let (mut records, entries) = (Vec::new(), loans.iter().map(Loan::entries).sum::<usize>());
     let mut empty = |drain: &mut dyn FnMut(&mut Run) -> bool| loop {
         let (is_empty, mut encoded) = (drain(run), Vec::new());
         run.encode(context.spec.ty, &mut encoded);
@@ -144,21 +195,32 @@ fn encode(
             break;
         }
     };
-    let is_sorted = loans.iter().map(Loan::entries).sum::<usize>() <= record::most_sorted(table.slots());
-    let most_bytes = Slim::most_table_bytes(context).max(table.bytes());
-    for (nth, loan) in loans.iter().enumerate() {
-        let next = loans.get(nth + 1).inspect(|next| Accumulator::prefetch(inbox.entries(next)));
-        if is_sorted {
-            sorter.add(inbox.entries(loan));
-        } else if table.add(inbox.entries(loan)).map(|()| next.is_none() || table.bytes() > most_bytes)? {
+    let pages = loans.iter().enumerate().map(|(nth, loan)| {
+        loans.get(nth + 1).inspect(|next| Accumulator::prefetch(inbox.entries(next)));
+        inbox.entries(loan)
+    });
+    let mut stays = match way {
+        Way::Lent(sorter) if entries <= record::most_sorted(table.slots()) => {
+            pages.for_each(|page| sorter.add(page));
+            if sorter.sort(std::iter::empty()) > 0 {
+                sorter.merge(table, context.spec.op.operand_entries())?;
+            }
+            empty(&mut |run| sorter.drain(most, run));
+            return Ok(records);
+        }
+        Way::Lent(_) => false,
+        Way::Own { stays } => (table.warm_up(|_| entries), stays).1,
+    };
+    let mut most_bytes = Slim::most_table_bytes(context).max(table.bytes());
+    for page in pages {
+        table.add(page)?;
+        if table.bytes() > most_bytes {
             empty(&mut |run| table.drain(most, run));
+            (stays, most_bytes) = (false, most_bytes.max(table.bytes()));
         }
     }
-    if is_sorted {
-        if sorter.sort(std::iter::empty()) > 0 {
-            sorter.merge(table, context.spec.op.operand_entries())?;
-        }
-        empty(&mut |run| sorter.drain(most, run));
+    if !stays {
+        empty(&mut |run| table.drain(most, run));
     }
     Ok(records)
 }

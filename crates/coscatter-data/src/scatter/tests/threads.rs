@@ -97,6 +97,20 @@ fn any_input_link_and_plan_ends_with_the_right_answer() {
 }
 
 #[test]
+fn a_host_still_holds_its_sums_from_lot_to_lot() {
+    for seed in 0..8 {
+        let (link, binades) = ([Link::Slow, Link::Fast][seed as usize / 4], [0, 0, 0, 40][seed as usize % 4]);
+        let job = Job { writes: |_| 1_500_000, cells: 24_000, link, binades, seed, ..ROOMY };
+        let (stats, _) = run(job);
+        let (sent, streamed) = (total(&stats, |it| it.entries_sent), total(&stats, |it| it.entries_streamed));
+        assert!(
+            streamed > 4_000_000 && (binades > 0 || seed >= 4 || sent <= 2 * job.cells),
+            "{sent} of {streamed} in {job:?}"
+        );
+    }
+}
+
+#[test]
 fn each_write_is_still_partitioned_twice() {
     for seed in 0..8 {
         let aim: fn(u64, u64) -> u64 =
