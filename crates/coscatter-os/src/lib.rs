@@ -18,5 +18,5 @@ pub use crew::{Crew, Shared, Workers};
 pub use file_size::growing_a_file;
 pub use memory::{before_unmap, expect_copies, shield_locks};
 pub use memory_file::ask_for_spare_descriptors;
-pub use region::{Access, HUGE_PAGE_BYTES, Region};
+pub use region::{Access, HUGE_PAGE_BYTES, Region, populate};
 pub use rustix::param::page_size;

@@ -50,6 +50,14 @@ pub enum Access {
     WriteReserved,
 }
 
+/// Maps the pages of some `words` for writing, all at once. Their contents stay. Where that is refused, they are mapped as they are used.
+pub fn populate(words: &[u64]) {
+    let skipped = words.as_ptr().addr() % rustix::param::page_size();
+    let start = words.as_ptr().cast_mut().wrapping_byte_sub(skipped);
+    // SAFETY: those pages are mapped, and this advice leaves their contents as they are.
+    _ = unsafe { madvise(start.cast(), skipped + size_of_val(words), Advice::LinuxPopulateWrite) };
+}
+
 impl Region {
     /// Memory that no other process sees, unless there is no address space for it. It costs one system call.
     pub fn anonymous(bytes: usize) -> Option<Region> {

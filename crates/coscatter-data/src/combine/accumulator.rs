@@ -262,6 +262,16 @@ impl Accumulator {
         Ok(())
     }
 
+    /// Maps the pages of a table that is about to be filled, unless it has. One that is read first is mapped twice, and the second
+    /// time interrupts all the rank's threads.
+    pub(crate) fn map_pages(&mut self) {
+        if !std::mem::replace(&mut self.is_populated, true) {
+            Some(with_table!(&self.table, table => table.memory()))
+                .filter(|it| !it.is_empty())
+                .inspect(|it| coscatter_os::populate(it));
+        }
+    }
+
     /// Readies an empty or finished table for writes, and brings it into the cache.
     ///
     /// From now on this must begin each use, since [`finish_dense`](Self::finish_dense) no longer clears the slots.

@@ -209,7 +209,11 @@ fn encode(
             return Ok(records);
         }
         Way::Lent(_) => false,
-        Way::Own { stays } => (table.warm_up(|_| entries), stays).1,
+        Way::Own { stays } => {
+            table.map_pages();
+            table.warm_up(|_| entries);
+            stays
+        }
     };
     let mut most_bytes = Slim::most_table_bytes(context).max(table.bytes());
     for page in pages {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: none is left once the merger's quantum ends or a sweep is finished, so a source's pages go back only when they are added.
 
-use super::{COOLING_ENTRIES, Merger, Open, Tools, key_of};
+use super::{COOLING_ENTRIES, Merger, Open, SLOTS_A_LISTED_ENTRY, Tools, key_of};
 use crate::combine::{Accumulator, Entry, Run};
 use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
@@ -27,12 +27,15 @@ const MOST_QUANTA: usize = 32;
 pub(super) enum Part {
     Lent(Loan),
     Record(Form, Bytes),
+    /// Those that a bucket had before it had a table. They are counted already.
+    Listed(Vec<Entry>),
 }
 
 impl Part {
     fn effort(&self) -> usize {
         match self {
             Part::Lent(loan) => loan.entries(),
+            Part::Listed(entries) => entries.len(),
             Part::Record(Form::Raw, data) => data.len() / size_of::<Entry>(),
             Part::Record(_, data) => 3 * data.len() / ENCODED_BYTES,
         }
@@ -81,6 +84,7 @@ impl Job {
         grown: &AtomicUsize,
     ) -> Result<(), ExchangeError> {
         let (table, most_bytes) = (&mut self.table, context.settings.job_config.spare_bytes() / 4);
+        table.map_pages();
         if self.is_cold {
             table.warm_up(|_| self.effort);
         }
@@ -91,11 +95,12 @@ impl Job {
             match parts.last() {
                 Some(Part::Lent(next)) => Accumulator::prefetch(inbox.entries(next)),
                 Some(Part::Record(_, next)) => Accumulator::prefetch(entries(next).unwrap_or_default()),
-                None => {}
+                Some(Part::Listed(_)) | None => {}
             }
             let before = table.bytes();
             added += match &part {
                 Part::Lent(loan) => table.add(inbox.entries(loan)).map(|()| loan.entries())?,
+                Part::Listed(entries) => table.add(entries).map(|()| 0)?,
                 Part::Record(Form::Raw, data) => {
                     let entries = entries(data)?;
                     context.check_whole(entries.len())?;
@@ -128,7 +133,10 @@ impl Merger {
 
     /// Whether the next entries of `bucket` are to be [put off](Self::put_off).
     pub(super) fn puts_off(&self, context: &Context, tools: &Tools, bucket: Bucket) -> bool {
-        let is_ready = |open: &Open| open.table.is_some() && open.listed.is_empty() && open.packed.is_none();
+        // A list that is half full will soon be a table, whose pages a job should touch.
+        let most_listed = bucket.width / SLOTS_A_LISTED_ENTRY;
+        let is_ready =
+            |open: &Open| open.packed.is_none() && (open.table.is_some() || 2 * open.entries >= most_listed);
         context.crew.threads() > 1
             && !(bucket.is_thin() || self.is_short(context) || self.has_outgrown)
             && self.open.get(&key_of(context, bucket)).is_some_and(is_ready)
@@ -164,9 +172,13 @@ impl Merger {
         while !self.additions.is_empty() {
             let (mut jobs, threads) = (Vec::new(), self.threads(context, tools));
             // Others' entries may have had a table packed meanwhile. Only one of those is unpacked at a time.
-            while let Some((key, (parts, effort))) = self.additions.parts.pop_first() {
+            while let Some((key, (mut parts, effort))) = self.additions.parts.pop_first() {
                 let open = self.open.get_mut(&key).expect("no sweep is finished before it is added");
-                let (was_packed, before) = (open.table.is_none(), open.bytes());
+                let (was_packed, before) = (open.packed.is_some(), open.bytes());
+                if open.table.is_none() && !was_packed {
+                    parts.push(Part::Listed(std::mem::take(&mut open.listed)));
+                    open.entries = open.entries.max(open.bucket.width / SLOTS_A_LISTED_ENTRY);
+                }
                 open.table(context, tools.accumulators)?;
                 let (table, is_cold) =
                     (open.table.take(), tools.outbox.stats.entries_merged > open.last_used + COOLING_ENTRIES);
