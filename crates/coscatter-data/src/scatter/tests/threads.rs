@@ -140,19 +140,6 @@ fn a_local_input_leaves_next_to_nothing_in_the_pool_though_threads_share_tiles()
     }
 }
 
-#[test]
-fn a_local_input_in_no_order_is_shared_out_by_regions_if_one_set_of_tables_fills_the_room() {
-    // One write in fifty is for any block.
-    let aim = |_, random: u64| (random >> 8) % if random.is_multiple_of(50) { 400_000 } else { 100_000 };
-    for seed in 0..6 {
-        let writes = |rank| if rank == 0 { 900_000 } else { 100 };
-        let job = Job { writes, cells: 400_000, budget_bytes: 16 << 20, aim, moves: seed > 3, seed, ..ROOMY };
-        let (stats, forks) = run(job);
-        assert!(job.moves || stats[0].entries_combined < 60_000, "{}", stats[0].entries_combined);
-        assert!(seed % 2 == 1 || forks > 0);
-    }
-}
-
 /// Some writes of a rank, on demand.
 struct Made {
     held: Arc<Held>,

@@ -9,7 +9,6 @@
 mod picked;
 mod reader;
 mod readers;
-mod region;
 
 pub(super) use picked::Picked;
 pub(super) use reader::Leftovers;
@@ -21,23 +20,12 @@ use crate::combine::{Accumulator, Entry, Run};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::budget;
 use crate::flow::context::{Context, QUANTUM};
-use crate::flow::error::ExchangeError;
 use crate::flow::message::{Extent, Span};
 use crate::plan::Bucket;
-use coscatter_base::{BadInput, Next};
 use std::collections::VecDeque;
 
 /// A table that waits outside the cache is worth that if it has a write for so many slots. Many need one for each.
 pub(super) const SLOTS_A_WRITE: usize = 2;
-
-/// What a reading has come to, as an input says it.
-fn next_or(outcome: Result<Next, ExchangeError>) -> Result<Next, BadInput> {
-    outcome.or_else(|error| match error {
-        ExchangeError::BadInput(bad) => Err(bad),
-        ExchangeError::NoMemory(bytes) => Ok(Next::NoMemory(bytes)),
-        other => unreachable!("reading has no other error than these: {other:?}"),
-    })
-}
 
 /// The memory for tables: first what the merger can spare, and then up to half of the pool, which their writes don't need.
 pub(super) struct Room {

@@ -12,7 +12,7 @@ use crate::flow::context::{Context, QUANTUM};
 use crate::flow::error::ExchangeError;
 use crate::source::checksum::Checksum;
 use bytemuck::{cast_slice, cast_slice_mut};
-use coscatter_base::{BadInput, Bug, Cells, Input, Layout, Next, Policy, Values, Writes};
+use coscatter_base::{BadInput, Bug, Cells, Input, Next, Policy, Values, Writes};
 use coscatter_os::cpu::at_full_speed;
 use coscatter_os::{Allowance, Shared};
 
@@ -56,8 +56,6 @@ impl Column {
         match halves {
             1 => copy(1),
             2 => copy(2),
-            4 => copy(4),
-            6 => copy(6),
             _ => copy(halves),
         }
         self.halves = end;
@@ -76,19 +74,6 @@ pub(in crate::source) struct Leftovers([Column; 2]);
 impl Leftovers {
     pub(super) fn clear(&mut self) {
         self.0.iter_mut().for_each(|column| column.halves = 0);
-    }
-
-    /// Appends those of some `writes` that lie at `places` from `first` on.
-    pub(super) fn extend(
-        &mut self,
-        (writes, layout): (Writes, &Layout),
-        first: usize,
-        places: &[u8],
-    ) -> Result<(), ExchangeError> {
-        self.0
-            .iter_mut()
-            .zip(columns(writes, layout))
-            .try_for_each(|(to, from)| to.extend(from, first, places))
     }
 
     /// They, with the types of the input's `writes`.
@@ -367,7 +352,8 @@ impl Reader {
         self.begin_reading(context, accumulators)?;
         let (layout, writes) = (context.routes.tiling.layout(), input.writes());
         let (count, components) = (layout.count(writes.cells), layout.components() as usize);
-        let columns = columns(writes, layout);
+        let columns = [index_halves(writes.cells), cast_slice(writes.values.bytes())]
+            .map(|all| (all, all.len() / count.max(1)));
         let (mut cells, mut missed) = ([0; BATCH_WRITES], [0; BATCH_WRITES]);
         let (batch, may_change) = (
             (BATCH_WRITES >> components.ilog2()).max(1),
@@ -420,7 +406,11 @@ impl Reader {
                 }
             }
             if left > 0 {
-                self.leftovers.extend((writes, layout), first, &missed[..left])?;
+                self.leftovers
+                    .0
+                    .iter_mut()
+                    .zip(columns)
+                    .try_for_each(|(to, from)| to.extend(from, first, &missed[..left]))?;
             }
             (self.read, self.left, self.effort) =
                 (first + cells.len(), self.left + left, self.effort + cells.len() * components);
@@ -444,12 +434,6 @@ impl Reader {
         }
         Ok(opens)
     }
-}
-
-/// The indices and the values, each with the halves of a word that a write has of them.
-fn columns<'a>(writes: Writes<'a>, layout: &Layout) -> [(&'a [u32], usize); 2] {
-    let count = layout.count(writes.cells).max(1);
-    [index_halves(writes.cells), cast_slice(writes.values.bytes())].map(|all| (all, all.len() / count))
 }
 
 fn index_halves(cells: Cells<'_>) -> &[u32] {

@@ -7,7 +7,6 @@
 
 use super::Own;
 use super::reader::{Leftovers, Reader, Share, Step};
-use super::region::Region;
 use crate::combine::{Accumulator, Run};
 use crate::flow::accumulators::{Accumulators, Use};
 use crate::flow::context::{Context, QUANTUM};
@@ -26,10 +25,9 @@ const THREADS_OF_POOL: usize = 3;
 
 /// Where a reader gets its writes.
 enum Origin {
-    /// From the caller's input: all of it, or some writes of its arrays.
+    /// From the caller's input: all of it, or some of its arrays.
     Whole,
     Slice(Range<usize>),
-    Region(Box<Region>),
     /// From a part that the input has made.
     Part(Box<dyn Input>),
 }
@@ -73,32 +71,25 @@ impl Readers {
     ) -> Option<Readers> {
         let (layout, count) = (context.routes.tiling.layout(), context.threads_for(values));
         let thread = |reader, origin| Thread { reader, origin, step: Ok(Step::Paused) };
-        let share = Share {
-            values: values / count,
-            most_tables: most_tables / count,
-            least_percent: LEAST_PERCENT_OF_PARTS,
-        };
-        let read = |origins: Vec<Origin>| {
-            let mut threads = Vec::<Thread>::new();
-            for origin in origins {
-                let first = match &origin {
-                    Origin::Whole => unreachable!("it is no part"),
-                    Origin::Slice(some) => (input.writes().part(layout, some.clone()), some.start),
-                    Origin::Region(region) => (region.chunk(input.writes()), 0),
-                    Origin::Part(part) => (part.writes(), 0),
-                };
-                let reader = Reader::new(context, first, share, threads.first().map(|it| &it.reader))?;
-                threads.push(thread(reader, origin));
-            }
-            Some(threads).filter(|it| !it.is_empty())
-        };
-        let regions = || {
-            let all = (count > 1 && input.expected_values().is_none())
-                .then(|| Region::all(context, input.writes(), count));
-            read(all??.into_iter().map(|it| Origin::Region(it.into())).collect())
-        };
-        let mut threads = read(origins(context, input, count)).or_else(regions).unwrap_or_default();
-        if threads.is_empty() {
+        let mut threads = Vec::<Thread>::new();
+        for origin in origins(context, input, count) {
+            let share = Share {
+                values: values / count,
+                most_tables: most_tables / count,
+                least_percent: LEAST_PERCENT_OF_PARTS,
+            };
+            let like = threads.first().map(|it| &it.reader);
+            let reader = match &origin {
+                Origin::Whole => None,
+                Origin::Slice(some) => {
+                    Reader::new(context, (input.writes().part(layout, some.clone()), some.start), share, like)
+                }
+                Origin::Part(part) => Reader::new(context, (part.writes(), 0), share, like),
+            };
+            let Some(reader) = reader else { break };
+            threads.push(thread(reader, origin));
+        }
+        if threads.len() < count {
             let has_pool_threads = count >= THREADS_OF_POOL && input.expected_values().is_none();
             let reader = Reader::new(
                 context,
@@ -202,9 +193,6 @@ impl Readers {
                     Origin::Slice(some) => {
                         reader.step(context, &mut Arrays(writes.part(layout, some.clone())), &accumulators)
                     }
-                    Origin::Region(region) => {
-                        reader.step(context, &mut region.over(context, writes), &accumulators)
-                    }
                     Origin::Part(part) => reader.step(context, &mut **part, &accumulators),
                 }
             });
@@ -268,12 +256,6 @@ impl Reading<'_> {
             }
         }
         if has_ended {
-            let checksums = readers.threads.iter().filter_map(|it| {
-                if let Origin::Region(it) = &it.origin { Some(it.last_checksum) } else { None }
-            });
-            if Vec::from_iter(checksums).windows(2).any(|both| both[0] != both[1]) {
-                return Err(BadInput::Changed.into());
-            }
             readers.hand_over(context, (own, accumulators))?;
         } else {
             readers.turn = 0;
@@ -293,6 +275,11 @@ impl Input for Reading<'_> {
     }
 
     fn next_chunk(&mut self) -> Result<Next, BadInput> {
-        super::next_or(self.advance())
+        match self.advance() {
+            Ok(next) => Ok(next),
+            Err(ExchangeError::BadInput(bad)) => Err(bad),
+            Err(ExchangeError::NoMemory(bytes)) => Ok(Next::NoMemory(bytes)),
+            Err(other) => unreachable!("reading has no other error than these: {other:?}"),
+        }
     }
 }
