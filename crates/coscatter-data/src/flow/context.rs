@@ -140,10 +140,13 @@ impl Context {
     }
 
     /// Whether a host writes most cells, and each several times. Even on a fast link it then pays to read an input again, so that
-    /// all of a tile's entries are combined while its table is in the cache.
+    /// all of a tile's entries are combined while its table is in the cache. A lone rank combines nothing before its merger.
     pub fn repeats_all_over(&self) -> bool {
         let values = self.routes.tiling.layout().cells().saturating_mul(self.spec.components.into());
-        self.has_repeats && !self.is_gather && self.entries / self.topology().hosts() as u64 >= values / 2
+        self.has_repeats
+            && !self.is_gather
+            && self.topology().size() > 1
+            && self.entries / self.topology().hosts() as u64 >= values / 2
     }
 
     /// About how many entries a merger can expect.

@@ -134,7 +134,9 @@ impl Workers for Pool {
         let mut state = board.lock();
         state.offer = None;
         let others_panic = board.wait(state, &board.finished, |it| it.busy == 0).panic.take();
-        panic.or(others_panic).into_iter().for_each(|panic| resume_unwind(panic));
+        if let Some(panic) = panic.or(others_panic) {
+            resume_unwind(panic);
+        }
     }
 }
 
