@@ -60,8 +60,7 @@ def make_out(built, out):
 
 def run_job(out, seed, seconds, kinds=(), planted=None):
     """Gives the job's folder, its checked history and its violations."""
-    folder = out / f"{planted or 'seed'}-{seed}"
-    folder.mkdir()
+    folder = Path(tempfile.mkdtemp(prefix=f"{planted or 'seed'}-{seed}-", dir=out))
     command = [
         *UNSHARE,
         sys.executable,

@@ -53,14 +53,26 @@ FULL_TRAFFIC = {
 }
 # Cut off are rank 0, an owner with its partner, and half of the hosts. `resizing.py` deals all 31.
 PARTITIONS = [0b00001, 0b01010, 0b00111]
-# A reused voter shows in 9 of 10 such jobs.
-REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
-# For each planted bug: the faults that bring it out, and the promises of which it must break one.
+# For each planted bug: the job that brings it out, and the promises of which it must break one.
 PLANTED = {
-    "doubled-frame": (["reset"], {"1-2", "F1"}),
-    "inexact-sum": (["slow_caller"], {"1-2"}),
-    "uncommitted-read": (["slow_caller", "stalled_disk", "kill"], {3, 4, 5}),
+    "doubled-frame": (0, 6, ["reset"], {"1-2", "F1"}),
+    "inexact-sum": (0, 6, ["slow_caller"], {"1-2"}),
+    "uncommitted-read": (0, 6, ["slow_caller", "stalled_disk", "kill"], {3, 4, 5}),
+    "hasty-grant": (21_000_000, 1, ["pause_with_partner"], {28}),
 }
+# The same for those that need scenes.
+PLANTED_IN_SCENES = {
+    "reused-voter": (8_600_000, 5, ["a_commit_is_on_no_disk"], {4}),
+    "failed-repair": (12_000_000, 1, ["a_repair_meets_a_full_disk"], {9}),
+    "vote-before-sync": (18_000_000, 10, [], {"F5"}),
+}
+# Whether a fault meets its moment is up to the machine. An aim that so many plays miss is out of reach.
+MOST_PLAYS = 8
+
+
+def plays(out, seed, seconds, kinds=(), planted=None):
+    """The same job, for longer each time. Ask for another only if the last has missed its aim and broken nothing."""
+    return (run_job(out, seed, seconds * nth, kinds, planted) + (nth,) for nth in range(1, MOST_PLAYS + 1))
 
 
 def verdict(name, passed, *details):
@@ -77,72 +89,49 @@ def keeps_its_promises(out, seed):
 
 def scenes_keep_their_promises(out, seed):
     seconds, aim = (SCENES | FULL_TRAFFIC)[seed]
-    folder, history, violations = run_job(out, seed, seconds)
-    report = Report()
-    report.add(history)
-    hits = report.counts[aim] + len(report.times[aim])
-    name = f"seed {seed} keeps every promise ({len(history.faults)} faults; {aim}: {hits})"
+    for folder, history, violations, nth in plays(out, seed, seconds):
+        report = Report()
+        report.add(history)
+        hits = report.counts[aim] + len(report.times[aim])
+        if hits or violations:
+            break
+    name = f"seed {seed} keeps every promise ({len(history.faults)} faults; {aim}: {hits}, in play {nth})"
     return [verdict(name, hits > 0 and not violations, f"  kept in {folder}", *summarise(violations))]
 
 
-def a_reused_voter_is_caught(out):
-    jobs = [run_job(out, seed, 5, ["a_commit_is_on_no_disk"], "reused-voter") for seed in REUSED_VOTER_SEEDS]
-    caught = sum(any(promise == 4 for promise, _ in violations) for _, _, violations in jobs)
-    return [
-        verdict(
-            f"planted reused-voter is caught (in {caught} of {len(jobs)} jobs)",
-            caught > 0,
-            f"  kept in {out}",
-        )
-    ]
-
-
-def a_failed_repair_is_caught(out):
-    folder, _, violations = run_job(out, 12_000_000, 1, ["a_repair_meets_a_full_disk"], "failed-repair")
-    found = {promise for promise, _ in violations}
-    return [verdict("planted failed-repair is caught", 9 in found, f"  kept in {folder}")]
-
-
-def a_hasty_grant_is_caught(out):
-    folder, _, violations = run_job(out, 21_000_000, 1, ["pause_with_partner"], "hasty-grant")
-    found = {promise for promise, _ in violations}
-    return [verdict("planted hasty-grant is caught", 28 in found, f"  kept in {folder}")]
-
-
-def a_vote_before_the_sync_is_caught(out):
-    folder, _, violations = run_job(out, 18_000_000, 10, planted="vote-before-sync")
-    found = sum(promise == "F5" for promise, _ in violations)
-    name = f"planted vote-before-sync is caught ({found} violations of F5)"
-    return [verdict(name, found > 0, f"  kept in {folder}", *summarise(violations))]
-
-
 def is_caught(out, bug):
-    kinds, promises = PLANTED[bug]
-    folder, history, violations = run_job(out, 0, 6, kinds, planted=bug)
-    found = [promise for promise, _ in violations if promise in promises]
-    name = f"planted {bug} is caught ({len(found)} violations of {', '.join(sorted(set(map(str, found))))})"
+    seed, seconds, kinds, promises = (PLANTED | PLANTED_IN_SCENES)[bug]
+    for folder, _, violations, nth in plays(out, seed, seconds, kinds, bug):
+        if found := [promise for promise, _ in violations if promise in promises]:
+            break
+    broken = ", ".join(sorted(set(map(str, found))))
+    name = f"planted {bug} is caught ({len(found)} violations of {broken}, in play {nth})"
     return [verdict(name, bool(found), f"  kept in {folder}", *summarise(violations))]
 
 
+def falsify(clean, doctor):
+    """What the checker finds once the doctor has been at a copy of the record."""
+    records, faults = copy.deepcopy(({it.name: it.all for it in clean.processes}, clean.faults))
+    doctor(History(records, faults, clean.oracle))
+    return checker.violations(History(records, faults, clean.oracle))
+
+
 def doctored_records_are_caught(out, seed=10, doctors=DOCTORS):
-    folder, clean, violations = run_job(out, seed, 6, ["kill"])
-    verdicts = [
-        verdict(
-            "the record to be doctored is clean",
-            not violations,
-            f"  kept in {folder}",
-            *summarise(violations),
-        )
-    ]
-    for doctor, promise, broken in doctors:
-        records, faults = copy.deepcopy(({it.name: it.all for it in clean.processes}, clean.faults))
-        doctor(History(records, faults, clean.oracle))
-        found = [
-            it for it in checker.violations(History(records, faults, clean.oracle)) if it not in violations
-        ]
-        name = f"{doctor.__name__.replace('_', ' ')} {'breaks' if broken else 'keeps'} promise {promise}"
-        verdicts.append(verdict(name, any(it[0] == promise for it in found) == broken, *summarise(found)))
-    return verdicts
+    verdicts, waiting = [], list(doctors)
+    for folder, clean, violations, _ in plays(out, seed, 6, ["kill"]):
+        kept = f"  kept in {folder}"
+        verdicts.append(verdict("the record to be doctored is clean", not violations, kept, *summarise(violations)))
+        for doctor, promise, broken in list(waiting):
+            try:
+                found = [it for it in falsify(clean, doctor) if it not in violations]
+            except StopIteration:  # This job has not had what the doctor falsifies.
+                continue
+            waiting.remove((doctor, promise, broken))
+            name = f"{doctor.__name__.replace('_', ' ')} {'breaks' if broken else 'keeps'} promise {promise}"
+            verdicts.append(verdict(name, any(it[0] == promise for it in found) == broken, kept, *summarise(found)))
+        if violations or not waiting:
+            break
+    return verdicts + [verdict(f"{it.__name__} finds something to falsify", False) for it, _, _ in waiting]
 
 
 def main():
@@ -164,12 +153,9 @@ def main():
         tests += [testbeds.submit(doctored_records_are_caught, out, 22_000_000, doctored_unstored.DOCTORS)]
         tests += [testbeds.submit(doctored_records_are_caught, out, 27_000_006, doctored_steps.DOCTORS)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
-        tests += [testbeds.submit(a_hasty_grant_is_caught, out)]
         tests += [testbeds.submit(resizing.judge, out, it) for it in PARTITIONS]
         if can_play_scenes():
-            tests += [testbeds.submit(a_reused_voter_is_caught, out)]
-            tests += [testbeds.submit(a_failed_repair_is_caught, out)]
-            tests += [testbeds.submit(a_vote_before_the_sync_is_caught, out)]
+            tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED_IN_SCENES]
             tests += [testbeds.submit(scenes_keep_their_promises, out, seed) for seed in SCENES]
         else:
             print("chaos: scenes ... skipped: they need /dev/fuse")

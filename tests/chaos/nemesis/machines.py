@@ -28,7 +28,7 @@ def make_switch():
         sh("mount", "-t", "tmpfs", "none", private)
     lines = [
         "link set lo up",
-        "link add switch type bridge",
+        "link add switch address 02:00:00:00:ff:fe type bridge",  # or it would change with each new port
         "addr add 198.18.255.254/16 dev switch",
         "link set switch up",
     ]
