@@ -10,6 +10,9 @@
 | two MPICH jobs get different keys | its script read the link of a descriptor that had just closed | the test | 1 of 2 | 0 of 22 |
 | a commit comes 15 s after a minute's pause | a sleep after each missed failure | the benchmark and the examples | 14.6 s | 1.5, 1.9, 2.0 and 3.1 s |
 | seed 7200761 | a large round was allowed the time of an empty one | the simulator | fails | passes |
+| a live node "does not answer", or an MPI story hangs | the pretend cluster's bridge changed its address | the test's cluster | 14 of 100 clusters | 0 of 40 |
+| Open MPI: "A call to mkdir was unable to create" | two of its launchers made one folder at once | `run --mpi`, and a test | 4 of 930 launches | they start in turn |
+| a chaos job "keeps every promise ... FAILED" | no fault had met its moment | the test | 1 run of CI | it plays on |
 
 ## A limit that falls during a join
 
@@ -78,3 +81,34 @@ The scripts of `worlds.rs` that restart a rank with no barrier need none. Only a
 `the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last` hung once, at a load of about 150. Its log showed that the second launch's *first* run of rank 1 had been refused, for ranks of an earlier run.
 Both launches had one pretended job id, and the test does not wait for the first one's ranks to die. Rank 1's retry then rightly joined, and waited in its close for ranks that never call.
 Each launch now has its own id, as under Slurm. The assertions are the same.
+
+## A bridge that changes its address
+
+A test of `run --mpi` once judged a live node lost, and once hung. The first guesses were Open MPI's hangs at exit and its race for a folder. 40 runs of the story found nothing.
+Bare launches of `true` did: 3 of 933 hung, all on one node of one cluster in its first 40 s, with `orted` waiting to connect.
+
+A Linux bridge without an address takes the lowest of its ports', so it changed as nodes were added. A node whose `slurmd` had already asked kept an earlier port's address, and its packets to the head were dropped until that entry aged.
+Of 100 clusters of four, 14 began with node 2 or 3 cut off so. The verdict was therefore right. With node 3 replaced from the start, the story crashed a machine that was not in use, and waited for ever.
+The bridge now has its own address, also in the chaos test. A story that hangs shows what its job has printed.
+
+## Open MPI's folder
+
+All of a user's launchers on a machine share `$TMPDIR/ompi.HOST.UID`. The first makes it, and fails if another does so at the same moment. `run --mpi` started its heartbeats and the program together, so it could spend a restart on that.
+
+| option | |
+|---|---|
+| `orte_create_session_dirs=0` for the heartbeats | 160 of 160 launches fail. |
+| a folder for each launch | It stays behind on every machine. |
+| **the program starts once the heartbeats are heard** | They keep the folder in place. It costs one launch's time, under Open MPI only. |
+
+Probes still start together, and are tried three times. `test_two_jobs_of_one_user_do_not_meet` gives each launcher its own folder, while the ranks share `TMPDIR` as before.
+
+## Aims in the short chaos test
+
+Whether a kill meets a step is up to the machine, and 22 scenes, 7 planted bugs and the doctors' records each need such a meeting.
+
+| option | |
+|---|---|
+| longer jobs | Every run pays, and a miss is only rarer. |
+| the nemesis goes on until it has hit | Most aims are known only to the checker, afterwards. |
+| **a job that has missed is played again, for 2, 3 and up to 8 times as long** | Each play of a sound build is checked in full, and a broken promise ends the test at once. |

@@ -49,9 +49,12 @@ def test_errno_is_0_as_main_begins(mpi):
     assert re.findall(r"errno (\d+)", mpi.run(2, build("cc", PROGRAMS / "errno.c"))) == ["0", "0"]
 
 
-def test_two_jobs_of_one_user_do_not_meet(mpi):
-    job = f"{mpi.launcher} -n 3 {deposit()}"
-    assert digests(run("sh", "-c", f"{job} & {job} && wait $!")) == [exact_digest()] * 2
+def test_two_jobs_of_one_user_do_not_meet(mpi, tmp_path):
+    # One of two launchers of Open MPI can fail if both make the same folder of theirs. The ranks still share TMPDIR.
+    jobs = [f"OMPI_MCA_orte_tmpdir_base={tmp_path / it} {mpi.launcher} -n 3 {deposit()}" for it in "ab"]
+    for it in "ab":
+        (tmp_path / it).mkdir()
+    assert digests(run("sh", "-c", f"{jobs[0]} & {jobs[1]} && wait $!")) == [exact_digest()] * 2
 
 
 def test_mpirun_ends_the_job_when_a_rank_dies_and_the_store_keeps_what_committed(mpi, tmp_path):

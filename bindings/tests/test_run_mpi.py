@@ -1,6 +1,7 @@
 """`coscatter run --mpi` under Open MPI, MPICH and a real Slurm, with ranks that die and machines that are lost."""
 
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -27,8 +28,12 @@ SHELL = """
 
 
 @pytest.fixture(autouse=True)
-def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.chdir(tmp_path)
+    yield
+    # A story that hangs is killed before it can print this.
+    if (out := tmp_path / "out").exists():
+        print(out.read_text())
 
 
 def program(mpi: Mpi) -> Path:
@@ -107,6 +112,16 @@ def test_a_second_case_of_one_start_does_not_resume_the_first(mpi, store, second
     words = "-n", 2, *store, "--", build(mpi.cc, PROGRAMS / "mpi_two_cases.c")
     said = run("coscatter", "run", f"--mpi={mpi.launcher}", *words)
     assert "case 0 begins" in said and f"case 1 {second}" in said, said
+
+
+def test_open_mpi_starts_the_program_only_once_the_heartbeats_run():
+    Path("launcher").write_text("""
+        case "$*" in *coscatter-beat*) sleep 1; touch watched;; *mpi_resumes*) [ -e watched ] || exit 9;; esac
+        exec mpirun.openmpi "$@"
+    """)
+    options = "--mpi=sh launcher", "-n", 3, "--machines", "localhost", "--store", "results"
+    said = run("env", "COSCATTER_TIMEOUT=60s", "coscatter", "run", *options, "--", program(Mpi("openmpi")))
+    assert results(said) == result(3), said
 
 
 @pytest.mark.parametrize("signal", ["TERM", "KILL"])
@@ -215,9 +230,11 @@ def test_a_batch_script_with_several_tasks_on_a_node_outlives_another_node(launc
 
 LOGIN = """#!/bin/sh
 # Stands for ssh, which passes on no variable. It fails for a node whose daemon is dead.
+# In /tmp, Open MPI would name its folders as it does in any other such cluster.
 while [ "${1#-}" != "$1" ]; do shift; done
 pid=$(cat /run/pretend/$1.pid); shift
-exec env -i PATH=/usr/bin:/bin UCX_NET_DEVICES=link0 nsenter -t $pid --net --uts --mount sh -c "$*"
+exec env -i PATH=/usr/bin:/bin TMPDIR=${0%/*} UCX_NET_DEVICES=link0 \\
+    nsenter -t $pid --net --uts --mount sh -c "$*"
 """
 
 

@@ -63,6 +63,11 @@ impl MpiLauncher {
         self.kind != Kind::Other
     }
 
+    /// Open MPI's launchers share a folder on each machine. Of two that make it at the same moment, one can fail.
+    pub fn must_start_in_turn(&self) -> bool {
+        self.kind == Kind::OpenMpi
+    }
+
     /// A command that lacks only its program. The ranks get the `variables` that it is given or inherits.
     pub fn command(&self, ranks: u32, placement: &Placement, variables: &[impl AsRef<OsStr>]) -> Command {
         let mut command = Command::new(self.name());

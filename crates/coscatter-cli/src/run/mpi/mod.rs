@@ -220,6 +220,16 @@ impl Job<'_> {
         }
     }
 
+    /// Starts the heartbeats of the `machines`, in place of any earlier ones.
+    fn watch(&mut self, machines: &[String]) -> Result<()> {
+        self.watch.take().iter_mut().for_each(|it| kill(&mut it.launch));
+        if !machines.is_empty() {
+            let watch = Watch::start(self.on_each(machines), machines.len());
+            self.watch = Some(watch.context("cannot watch the machines")?);
+        }
+        Ok(())
+    }
+
     /// Starts the program, and waits until it ends or loses a machine.
     fn attempt(&mut self, machines: &Machines, restarts: u32, input: Stdio) -> Result<End, Halt> {
         let is_ours = |name: &String| name.starts_with("COSCATTER_") || name == TEMPORARY_STORE;
@@ -233,19 +243,20 @@ impl Job<'_> {
         let job = LaunchedJob::of_launcher().context("the launcher has named no job")?.id;
         let start = MpiStart { job, name: Key::new_secret()[..16].into(), fences: self.has_lost_ranks };
         command.env(MpiStart::VARIABLE, start.value());
+        let in_use = machines.in_use();
+        self.watch(&in_use)?;
+        while self.launcher.must_start_in_turn()
+            && self.watch.as_mut().is_some_and(|it| it.is_starting() && it.silence() < self.patience)
+        {
+            self.pause()?;
+        }
         self.program = Some(self.spawn(&mut command)?);
         self.has_started = true;
         // It holds the input's end.
         drop(command);
-        let (in_use, mut next_watch) = (machines.in_use(), Instant::now());
         loop {
             if let Some(status) = self.program.as_mut().and_then(|it| it.try_wait().ok()?) {
                 return Ok(End::Exited(status));
-            }
-            if self.watch.is_none() && !in_use.is_empty() && Instant::now() >= next_watch {
-                let launcher = self.on_each(&in_use);
-                self.watch = Some(Watch::start(launcher, in_use.len()).context("cannot watch the machines")?);
-                next_watch = Instant::now() + self.patience;
             }
             if self.watch.as_mut().is_some_and(|it| it.silence() > self.patience) {
                 // If none answers, the fault may be with the scheduler or with this machine, and the program may be well.
@@ -255,7 +266,7 @@ impl Job<'_> {
                 if !is_over && (1..in_use.len()).contains(&lost.len()) {
                     return Ok(End::Lost(lost));
                 }
-                self.watch.take().iter_mut().for_each(|it| kill(&mut it.launch));
+                self.watch(&in_use)?;
             }
             self.pause()?;
         }

@@ -36,10 +36,19 @@ impl Watch {
         Ok(Watch { launch, beats, heard_at: HashMap::new(), machines, began: Instant::now() })
     }
 
+    fn has_heard_all(&mut self) -> bool {
+        self.heard_at.extend(self.beats.try_iter());
+        self.heard_at.len() >= self.machines
+    }
+
+    /// Whether its launcher still runs, and has yet to reach some machine.
+    pub fn is_starting(&mut self) -> bool {
+        !self.has_heard_all() && self.launch.try_wait().is_ok_and(|it| it.is_none())
+    }
+
     /// For how long some machine has not been heard.
     pub fn silence(&mut self) -> Duration {
-        self.heard_at.extend(self.beats.try_iter());
-        let oldest = self.heard_at.values().min().filter(|_| self.heard_at.len() >= self.machines);
+        let oldest = if self.has_heard_all() { self.heard_at.values().min() } else { None };
         oldest.unwrap_or(&self.began).elapsed()
     }
 }
