@@ -40,6 +40,13 @@ On 3x2 at 1,000 Mbit/s, with 1e5 records and a commit, an exchange took 0.87 tim
 In a profile of mixed records on a busy machine, `memmove` had 18% of all samples, the kernel's zeroing of the result 17% and the checksums 1%. MPI pays for that zeroing too.
 Parts of 96 and 48 KiB, in place of 256, did not lessen the time in `memmove`.
 
+Two changes to the sender were tried on a busy Xeon, for 1e6 records on 1x4 and 2x2, three runs in turn. Neither was kept.
+
+| change | 1x4, ms | 2x2, ms | why not |
+|---|--:|--:|---|
+| mixed records are copied by two fixed moves each, and fetched 16 ahead, in place of a `memcpy` | 76 to 77 | 82 to 86 | no gain: the time leaves `memmove`, but stays as misses of the cache |
+| grouped records are counted 64 at a time | 56 to 50 | 61 to 57 | MPI takes 25 and 42, and the test for runs slowed the counting and sorting of mixed records by a third |
+
 Lending the pool's pages, as a scatter does, would leave two copies. It was not built. A sender whose round has failed may fill its pool anew while a slower rank still reads it,
 and inside a step that rank would hand those bytes to its caller. So each part needs a checksum, and its page a receipt.
 
