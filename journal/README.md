@@ -184,6 +184,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [two-halves](two-halves.md) | Can any rule keep a start on empty stores from going on beside a resized part? |
 | [lost-machines](lost-machines.md) | What do checkpoints and a lost machine cost? |
 | [drains](drains.md) | How does a job leave a host, and go on without a spare? |
+| [replacing-slow-hosts](replacing-slow-hosts.md) | When does a job move the ranks of a slow host by itself, and how does its program outlive that? |
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [fresh-pages](fresh-pages.md) | Which pages does a steady job touch for the first time, or again? |
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |

@@ -61,7 +61,7 @@ pub extern "C" fn coscatter_last_committed(
     commit: Option<&mut MaybeUninit<Commit>>,
 ) -> Code {
     guard(|| {
-        let last = given(world, "world")?.0.try_kept()?.pop();
+        let last = given(world, "world")?.0.try_last_committed()?;
         given(commit, "commit")?.write(last.map(Commit::from).unwrap_or_default());
         Ok(())
     })

@@ -525,7 +525,7 @@ impl World {
 
     /// The round that committed last, if any has.
     fn last_committed(&self) -> PyResult<Option<Commit>> {
-        Ok(self.joined()?.try_kept().map_err(raise)?.pop().map(Commit))
+        Ok(self.joined()?.try_last_committed().map_err(raise)?.map(Commit))
     }
 
     /// The committed rounds that can still be opened, oldest first.

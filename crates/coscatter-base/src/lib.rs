@@ -11,6 +11,7 @@ mod lists;
 mod lost_stores;
 pub mod networks;
 mod settings;
+mod slow_host;
 mod stats;
 mod stop;
 mod topology;
@@ -31,6 +32,8 @@ pub use layout::{BoxList, Cuboid, GridError, Layout, LayoutError, Order, Subarra
 pub use lists::{NoMemory, try_collect, try_push};
 pub use lost_stores::LostStores;
 pub use settings::{Bug, Durability, JobConfig, LinkSpeed, Policy, Settings};
+pub use slow_host::{Mobility, Obstacle, Remedy, Resumption, SlowHost};
+pub use stats::pace::{Lag, Lags, Paces};
 pub use stats::round::{Estimates, HotRange, Stats};
 pub use stats::straggler::{Busy, Finish, Limit, Straggler};
 pub use stats::timeline::Timeline;

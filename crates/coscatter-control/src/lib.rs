@@ -20,8 +20,8 @@ pub use membership::members::{
 };
 pub use membership::restore::{RestoreError, restored_state};
 pub use vacancies::{
-    Cause, Copying, Draining, Duty, Ending, LastLeases, Leaseholder, Move, Offer, Process, Purpose, Reply,
-    Verdict, reserve_seeds,
+    Cause, Copying, Draining, Duty, Ending, Hold, LastLeases, Leaseholder, Move, Offer, Process, Purpose,
+    Reply, Survey, Verdict, reserve_seeds,
 };
 
 /// The digests of sample messages of this crate, which its tests keep up to date.

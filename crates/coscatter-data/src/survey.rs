@@ -4,8 +4,8 @@ use super::flow::pattern_version::PatternVersion;
 use super::source::SourceReport;
 use crate::plan::{Bundling, Exponents, Finishes, Links, Sample, Summary};
 use coscatter_base::{
-    BadInput, CheckpointSpec, Collective, Fault, Field, Host, Layout, Op, Purpose, Rank, Round, Spec,
-    Topology,
+    BadInput, CheckpointSpec, Collective, Fault, Field, Host, Layout, Mobility, Op, Paces, Purpose, Rank,
+    Round, Spec, Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -124,6 +124,10 @@ pub struct Report {
     pub bundling: Bundling,
     /// Those of the round before.
     pub finishes: Finishes,
+    /// The same round, as the judge of slow hosts sees it.
+    pub paces: Paces,
+    /// Whether these ranks can be moved unasked.
+    pub mobility: Mobility,
     /// What the ranks know of their links.
     pub links: Links,
     /// What the ranks' patterns remember, once any rank has called.
@@ -205,6 +209,8 @@ impl Report {
         self.values = self.values.saturating_add(other.values);
         self.bundling = self.bundling.max(other.bundling);
         self.finishes.merge(other.finishes);
+        self.paces.merge(other.paces);
+        self.mobility.merge(other.mobility);
         self.links.merge(other.links);
         merge_into(&mut self.pattern_version, other.pattern_version, PatternVersion::merge);
         merge_into(&mut self.sample, other.sample, Sample::unite);

@@ -242,6 +242,9 @@ def refusals_name_a_rank(history):
         fault, named = it.failure["fault"], set(it.failure["ranks"])
         if fault in ("Unreachable", "Restarted", "Disk") and not named:
             yield "F1", f"round {it.number} failed as {it.failure['text']}, and named nobody"
+        # Promise 36: the move of a slow host is rehearsed before its ranks restart.
+        moves = (one for one in history.faults or [] if one.get("is rehearsed"))
+        named -= {rank for one in moves if one["begin"] < it.heard < one["end"] for rank in one["ranks"]}
         for rank in named - history.lost_records if fault == "Restarted" else []:
             if not any(process.replaced < it.heard + history.skew for process in history.by_rank[rank]):
                 yield 10, f"round {it.number} failed as {it.failure['text']}, but {rank} had not restarted"

@@ -13,7 +13,7 @@ from . import launcher, scenes, spares
 from .faults import Strike
 from .job import RECORDS, Broken, Job
 from .machines import Disk
-from .topologies import DRAINS, LAUNCHED, SPARES, topology_of
+from .topologies import DRAINS, LAUNCHED, SLOW_HOSTS, SPARES, topology_of
 
 # For each kind: how often it comes, and whom it takes.
 KINDS = {
@@ -147,7 +147,7 @@ def main(client, folder, seed, seconds, *kinds):
     try:
         if topology in LAUNCHED:
             launcher.run(topology, int(seed), client, folder, float(seconds))
-        elif topology in SPARES + DRAINS:
+        elif topology in SPARES + DRAINS + SLOW_HOSTS:
             spares.run(spares.Cluster(topology, int(seed), client, folder), float(seconds), kinds)
         else:
             direct(Job(topology, int(seed), client, folder), float(seconds), kinds)

@@ -11,6 +11,7 @@ import re
 import secrets
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -28,6 +29,8 @@ SPARES = 4
 SCENES = ["partition", "kill", "pause_with_partner", "silence", "kill_two"]
 # A takeover is due within the timeout, this, and an election. So where none may come, a fault lasts as long.
 TAKEOVER = 5
+# How long a slow host may take to cost the job a move.
+CONVICTION = 120
 
 
 class Launcher:
@@ -101,8 +104,8 @@ class Cluster:
             for n, it in enumerate(machines)
         ]
 
-    def wait(self, condition: Callable[[], bool], what: str) -> None:
-        limit = recovery_limit(self.topology.timeout) + TAKEOVER
+    def wait(self, condition: Callable[[], bool], what: str, more: float = 0) -> None:
+        limit = recovery_limit(self.topology.timeout) + TAKEOVER + more
         until = time.time() + limit
         while not condition():
             if time.time() > until:
@@ -237,6 +240,57 @@ class Cluster:
             return [lambda: self.wait(lambda: command.poll() == 0, "the drain did not end well")]
 
         self.suffer("drain", [self.dice.choice([0, self.dice.randrange(self.count)])], strike)
+
+    def ail(self, kind: str, strike: Callable[[Launcher], Callable[[], None]]) -> None:
+        """A host is slow until a spare has replaced it. Another is so too, from that spare's start until it has joined."""
+        self.await_commit()
+        self.wait(lambda: all("has met" in it.said() for it in self.spares()), "a spare did not find the job")
+        host = self.dice.choice([0, self.dice.randrange(self.count)])
+        victim, other = map(self.launcher_of, [host, (host + self.dice.randrange(1, self.count)) % self.count])
+        ranks, begin = self.ranks_of([host]), time.time()
+        with contextlib.ExitStack() as ailments:
+            ailments.callback(strike(victim))
+            self.wait(lambda: len(self.starts_since(begin)) >= len(ranks), f"host {host} was not replaced", CONVICTION)
+            ailments.callback(strike(other))
+            self.wait(lambda: "last resort" in victim.said(), f"host {host} did not become a spare", CONVICTION)
+        starts = self.starts_since(begin)
+        fault = {"kind": "replace", "with spares": kind, "ranks": ranks, "disks": "empty", "is rehearsed": True}
+        self.log(fault | {"begin": begin, "asked": begin, "healing": min(starts), "end": time.time()})
+        self.await_commit()
+        victim.signal(signal.SIGKILL)
+        victim.child.wait()
+        self.launchers[self.launchers.index(victim)] = Launcher(self, victim.machine, None)
+
+    def slow_link(self) -> None:
+        def strike(victim: Launcher) -> Callable[[], None]:
+            mbit = self.topology.mbit
+            victim.machine.throttle(mbit / 10, mbit / 10)
+            return lambda: victim.machine.throttle(mbit, mbit)
+
+        self.ail("slow link", strike)
+
+    def slow_cores(self) -> None:
+        def strike(victim: Launcher) -> Callable[[], None]:
+            pids = [int(it) for it in sh("ip", "netns", "pids", victim.machine.address).split()]
+            is_over = threading.Event()
+
+            def stutter() -> None:
+                while not is_over.is_set():
+                    for number, seconds in [(signal.SIGSTOP, 0.05), (signal.SIGCONT, 0.005)]:
+                        for pid in pids:
+                            with contextlib.suppress(ProcessLookupError):
+                                os.kill(pid, number)
+                        is_over.wait(seconds)
+
+            def heal() -> None:
+                is_over.set()
+                thread.join()
+
+            thread = threading.Thread(target=stutter)
+            thread.start()
+            return heal
+
+        self.ail("slow cores", strike)
 
     def pause_with_partner(self) -> None:
         def strike(victims: list[Launcher]) -> list[Any]:

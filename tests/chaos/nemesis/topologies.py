@@ -306,6 +306,14 @@ ZONES = [
     Topology("4x1-hot-held-fast", (1,) * 4, 1000, **LONG, links="fast", more_calls=True, **TIGHT),
     Topology("4x2-hot-held-slow", (2,) * 4, 300, **LONG, links="slow", more_calls=True, **TIGHT),
 ]
+# A host's link or cores turn slow for good, and the job itself has a spare replace it. Rounds must be large enough to be measured.
+FIRST_SLOW_SEED = 29_000_000
+AILING = {"cells": 60_000, "writes": 60_000, "keep": 2, "arrays": True, "spread": True, "timeout": 10}
+SLOW_HOSTS = [
+    Topology("6x1-slow-links", (1,) * 6, 20, **AILING, kinds=("slow_link",)),
+    Topology("4x2-slow-links", (2,) * 4, 40, **AILING, kinds=("slow_link",)),
+    Topology("4x1-slow-cores", (1,) * 4, 2000, **AILING | {"writes": 600_000}, kinds=("slow_cores",)),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -337,6 +345,7 @@ RANGES = {
     FIRST_WINDOW_SEED: WINDOWS,
     FIRST_STEP_SEED: STEPS,
     FIRST_ZONE_SEED: ZONES,
+    FIRST_SLOW_SEED: SLOW_HOSTS,
 }
 
 

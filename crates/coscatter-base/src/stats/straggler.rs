@@ -86,7 +86,7 @@ impl Finish {
 }
 
 /// What held a host back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
     /// Its ranks had work for their cores nearly all the time, or most of it and for longer than their link was full.
@@ -126,7 +126,7 @@ pub struct Busy {
 }
 
 /// The lower of two middles, so that one of two hosts is late. Hosts without entries have no number, and don't count.
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+pub(super) fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values: Vec<f64> = values.filter(|value| value.is_finite()).collect();
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)

@@ -21,6 +21,7 @@ mod workload;
 
 pub use args::Args;
 
+use coscatter::observe::LaunchedJob;
 use coscatter::{Config, Durability, Error, Fault, World};
 use figures::{Record, Setup, Step, unix_now};
 use judge::Judge;
@@ -51,8 +52,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     })?;
     let rounds = Rounds::new(&world, args.digest());
     let stepper = Stepper::new(args, &rounds, buffers, meter)?;
+    let has_one_launcher = LaunchedJob::of_launcher().is_some_and(|job| job.is_whole);
+    let may_move = durability(&config) == Durability::Stored && !has_one_launcher;
     let mut bench =
-        Bench { args, rounds: &rounds, stepper, judge, step: 0, refusal: None, stuck_since: None };
+        Bench { args, rounds: &rounds, stepper, judge, step: 0, may_move, refusal: None, stuck_since: None };
 
     let setup = bench.setup(&config);
     bench.judge.iter_mut().for_each(|judge| judge.print(&Record::Setup(&setup)));
@@ -80,6 +83,8 @@ struct Bench<'a> {
     stepper: Stepper<'a>,
     judge: Option<Judge>,
     step: u32,
+    /// A spare could take a host's ranks.
+    may_move: bool,
     /// The first failure since the ranks last regrouped.
     refusal: Option<Refusal>,
     /// The first failure since a step last went through.
@@ -166,6 +171,10 @@ impl Bench<'_> {
             let (step, judge) = (self.step, &mut self.judge);
             if step >= args.all_steps() {
                 break;
+            }
+            // The tags say where the job stands, so the checkpoint is empty. It marks where a move repeats nothing.
+            if self.may_move && world.wants_checkpoint()? {
+                world.checkpoint::<u8>(step.into(), &[], &[])?;
             }
             let announce =
                 || judge.iter_mut().for_each(|judge| judge.print(&Record::Begin { step, unix: unix_now() }));

@@ -12,6 +12,7 @@ mod trace;
 mod traffic;
 
 use crate::straggler::verdict;
+use crate::units::printable;
 use anyhow::{Context, Result};
 use recording::Recording;
 use std::fs;
@@ -58,6 +59,7 @@ pub fn write(args: &Args) -> Result<ExitCode> {
     {
         say(format!("round {}, the slowest: {} {}", step.round, step.host_name(last.host), verdict(&last)))?;
     }
+    run.slow_hosts.values().try_for_each(|it| say(printable(&it.to_string())))?;
     say(format!("page: {}", args.output.display()))?;
     if let Some(path) = &args.trace {
         trace::write(&recording, path).with_context(|| format!("cannot write {}", path.display()))?;

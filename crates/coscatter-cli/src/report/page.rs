@@ -5,7 +5,7 @@ use super::steps::{Kind, Part, Run, Series, Step, greatest};
 use super::svg::escape;
 use super::traffic::{self, Traffic, WAYS};
 use crate::straggler::{evidence, limit, verdict};
-use crate::units::{bytes, count, median, plain, seconds, some, speed};
+use crate::units::{bytes, count, median, plain, printable, seconds, some, speed};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use coscatter::observe::{Limit, Straggler};
 
@@ -60,6 +60,8 @@ fn notes(run: &Run) -> String {
         format!("<b>Host {} took over {} from host {}.</b>", escape(to), some(*ranks, "rank"), escape(from))
     };
     notes.extend(run.moves.iter().take(FAILURES_SHOWN).map(moved));
+    let slow = run.slow_hosts.values().take(FAILURES_SHOWN);
+    notes.extend(slow.map(|it| format!("Host {}.", escape(&printable(&it.to_string())))));
     let [size, time] = [|it: &(u64, f64)| it.0 as f64, |it: &(u64, f64)| it.1]
         .map(|of| median(run.checkpoints.values().map(of)));
     notes.extend(size.zip(time).map(|(size, time)| {
@@ -70,6 +72,7 @@ fn notes(run: &Run) -> String {
     let counted = [
         ("Further rounds that failed", run.failures.len().saturating_sub(FAILURES_SHOWN)),
         ("Further moves between hosts", run.moves.len().saturating_sub(FAILURES_SHOWN)),
+        ("Further slow hosts", run.slow_hosts.len().saturating_sub(FAILURES_SHOWN)),
         (
             "Rounds drawn without some ranks, whose lines are missing",
             steps().filter(|it| it.ranks < it.size).count(),

@@ -68,6 +68,7 @@ impl Recording {
         match line {
             Line::Committed(part) => is_wanted(part.round.0),
             Line::Failed { round, .. } | Line::Checkpoint { round, .. } => is_wanted(round.0),
+            Line::SlowHost(slow) => is_wanted(slow.round.0),
             _ => true,
         }
     }

@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use anyhow::{Context, Result, ensure};
-use coscatter::observe::{Committed, Finish, Line, Place, Straggler};
+use coscatter::observe::{Committed, Finish, Line, Place, SlowHost, Straggler};
 use coscatter::{Estimates, HotRange, Op, Stats, Type};
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
@@ -24,6 +24,8 @@ pub struct Run {
     pub checkpoints: BTreeMap<u64, (u64, f64)>,
     /// The ranks that left one host for another, by the names of the two.
     pub moves: BTreeMap<[String; 2], usize>,
+    /// The last word on each host that was found slow, by its name.
+    pub slow_hosts: BTreeMap<String, SlowHost>,
     pub link_bytes_a_second: f64,
     pub is_speed_given: bool,
     pub unreadable_lines: usize,
@@ -111,6 +113,7 @@ impl Run {
         let (mut any_place, mut host_name, mut failures) = (None, Rc::default(), BTreeMap::new());
         let (mut checkpoints, mut moves, mut last_hosts) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut slow_hosts = BTreeMap::new();
         let unreadable_lines = recording.each(|place, line| {
             match line {
                 Line::Committed(part) => {
@@ -120,6 +123,7 @@ impl Run {
                     any_place = Some(place.clone());
                 }
                 Line::Failed { round, fault } => _ = failures.insert(round.0, fault.clone()),
+                Line::SlowHost(slow) => _ = slow_hosts.insert(slow.host.clone(), SlowHost::clone(slow)),
                 &Line::Checkpoint { round, bytes, seconds } => {
                     _ = checkpoints.insert(round.0, (bytes, seconds))
                 }
@@ -154,6 +158,7 @@ impl Run {
             failures,
             checkpoints,
             moves,
+            slow_hosts,
             link_bytes_a_second: link_mbit.map_or(best_speed, |mbit| f64::from(mbit) * 1e6 / 8.0),
             is_speed_given: link_mbit.is_some(),
             unreadable_lines,

@@ -31,6 +31,9 @@ const LONGEST_REST: Duration = Duration::from_secs(32);
 /// A rank that has failed to join so often in a row counts as gone for good.
 const MAX_TAKE_BACKS: u32 = 3;
 
+/// How often a rank is restarted, beyond `--max-restarts`, that ends while the job replaces a slow host.
+const FREE_RESTARTS: u32 = 3;
+
 const LAPSED: &str = "the job has not renewed the takeover, so these ranks are ended before they join";
 const NO_THIRD_COPIES: &str =
     "another host could not store third copies of these ranks' blocks, so they stay where they were";
@@ -79,6 +82,8 @@ pub struct Standby<'a> {
     addresses: BTreeMap<Rank, SocketAddr>,
     /// How often each rank has been taken back since it last joined.
     taken_back: BTreeMap<Rank, u32>,
+    /// The ranks whose calls fail since the job replaces a slow host, until one commits, each with its free restarts.
+    interrupted: BTreeMap<Rank, u32>,
     /// This machine has a seed, or the job has left all that have.
     is_meeting_place: bool,
     /// These are counted in turns, so that a launcher which was paused asks again before it gives up.
@@ -146,6 +151,7 @@ impl<'a> Standby<'a> {
             is_meeting_place: !bookmark.reserve_seeds.is_empty() || config.seeds.iter().any(is_here),
             addresses: BTreeMap::new(),
             taken_back: BTreeMap::new(),
+            interrupted: BTreeMap::new(),
             leases,
             courier,
             role: if args.spare { Role::Spare } else { Role::Own(own) },
@@ -255,7 +261,15 @@ impl<'a> Standby<'a> {
                 self.courier.add_seeds(&seeds);
                 self.change_bookmark(|it| it.reserve_seeds = seeds);
             }
-            Note::Leased(_) | Note::LastLeases(..) => {}
+            Note::Leased(_) | Note::LastLeases(..) | Note::EndsAtRestart => {}
+            Note::Interrupted { rank, is_slow } => {
+                self.interrupted.entry(rank).or_insert(FREE_RESTARTS);
+                self.leases.note_slow(rank, is_slow);
+            }
+            Note::WentOn(rank) => {
+                self.interrupted.remove(&rank);
+                self.leases.note_slow(rank, false);
+            }
             Note::Listens(rank, address) => _ = self.addresses.insert(rank, address),
             Note::Closed => {
                 (self.has_closed, self.absence) = (true, None);
@@ -272,6 +286,18 @@ impl<'a> Standby<'a> {
             }
             Note::Superseded(rank) => _ = self.running.remove(&rank),
         }
+    }
+
+    /// Whether the job has made a call of `rank` fail, to replace a slow host, and none has committed since.
+    pub fn is_interrupted(&self, rank: Rank) -> bool {
+        self.interrupted.contains_key(&rank)
+    }
+
+    /// The process of `rank` has ended. Returns whether that was the job's own doing, so that it is to start again.
+    pub fn excuse(&mut self, rank: Rank, has_succeeded: bool) -> bool {
+        let left =
+            self.interrupted.get_mut(&rank).filter(|left| **left > 0 && !(has_succeeded && self.has_closed));
+        left.map(|left| *left -= 1).is_some()
     }
 
     /// The process of `rank` has ended as superseded. Its successor may yet die before it joins.
@@ -403,7 +429,11 @@ impl<'a> Standby<'a> {
                 Change::Start(ranks)
             }
             Duty::Take(cause, ranks) => {
-                let kind = if cause == Cause::Drain { "drained" } else { "lost" };
+                let kind = match cause {
+                    Cause::Drain => "drained",
+                    Cause::Slowness => "slow",
+                    Cause::Loss | Cause::Return => "lost",
+                };
                 self.output.note(format_args!("taking over {} from a {kind} host", name_ranks(&ranks)));
                 self.said.clear();
                 Change::Start(ranks)
@@ -432,12 +462,26 @@ impl<'a> Standby<'a> {
             }
             Duty::LetGo(rank) => {
                 self.change_bookmark(|it| _ = it.taken.remove(&rank));
+                self.interrupted.remove(&rank);
+                return None;
+            }
+            Duty::StandBy => {
+                if self.running.is_empty() {
+                    self.output.note(
+                        "the job has replaced this machine as slow, so it is now a spare of last resort",
+                    );
+                    (self.role, self.has_met) = (Role::Spare, true);
+                }
                 return None;
             }
         })
     }
 
     fn hear(&mut self, reply: &Reply, sent: Instant) -> Result<Option<Change>> {
+        let is_other_world = reply.size as usize != self.config.size || reply.verdict == Verdict::Bare;
+        if is_other_world {
+            self.end_last_resort();
+        }
         let is_spare = self.role == Role::Spare;
         // A world of another size may have the seeds for a while.
         if reply.size as usize != self.config.size {
@@ -502,6 +546,13 @@ impl<'a> Standby<'a> {
         Ok(None)
     }
 
+    /// A machine that has done its part ends well, whatever has become of the job.
+    fn end_last_resort(&mut self) {
+        if self.role == Role::Spare && self.leases.offer().is_last_resort {
+            self.role = Role::Full;
+        }
+    }
+
     /// Starts ranks of the command line without a lease.
     fn start_own(&self, is_free: impl Fn(&Rank) -> bool) -> Option<Change> {
         let ranks = Vec::from_iter(self.unstarted().into_iter().map(|it| it.0).filter(is_free));
@@ -527,6 +578,9 @@ impl<'a> Standby<'a> {
         let is_silent = self.silence >= self.config.join_timeout;
         if has_ended || is_silent {
             self.leases.forget_stopped();
+            if self.leases.offer().taken.is_empty() {
+                self.end_last_resort();
+            }
         }
         match self.role {
             _ if !self.leases.offer().taken.is_empty() => self.leaders_silence = Duration::ZERO,

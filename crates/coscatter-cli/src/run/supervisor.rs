@@ -337,6 +337,14 @@ impl<'a> Job<'a> {
         self.phase == Phase::Running && self.standby.as_mut().is_some_and(|it| it.reconsider(Rank(rank)))
     }
 
+    /// Returns whether the job's own move has ended `rank`, which is then to start again, whatever `--max-restarts` says.
+    fn excuse(&mut self, rank: u32, status: ExitStatus) -> bool {
+        self.phase == Phase::Running
+            && (rank != 0 || self.input.can_be_repeated())
+            && self.standby.as_mut().is_some_and(|it| it.excuse(Rank(rank), status.success()))
+            && self.logbook.as_ref().is_some_and(|it| it.tell(&Note::EndsAtRestart).is_ok())
+    }
+
     fn read_logbook(&mut self) {
         for note in self.logbook.iter_mut().flat_map(|it| it.read().unwrap_or_default()) {
             if let Note::Superseded(rank) = note {
@@ -429,7 +437,9 @@ impl<'a> Job<'a> {
         self.read_logbook();
         // A restart would shut out its replacement in turn. The job has the rank, so the others go on.
         if let Some(superseded) = self.superseded.iter_mut().find(|it| it.0 == rank) {
-            superseded.1 = code;
+            // The job has chosen to move it, so its end is no failure of this machine.
+            let is_moved = self.standby.as_ref().is_some_and(|it| it.is_interrupted(Rank(rank)));
+            superseded.1 = if is_moved { 0 } else { code };
             self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
             if self.give_back(rank) || self.reconsider(rank) {
                 self.superseded.retain(|it| it.0 != rank);
@@ -437,6 +447,16 @@ impl<'a> Job<'a> {
                 standby.note_superseded(Rank(rank));
             }
             return;
+        }
+        if self.excuse(rank, status) {
+            self.output.note(format_args!(
+                "rank {rank} ended with {status} while the job was replacing a slow host, so it starts again, \
+                 and no host is replaced unasked from now on"
+            ));
+            self.kill_strays_of(rank);
+            if self.start(Incarnation { rank, restarts }) {
+                return;
+            }
         }
         // A rank that ends well may do so long before the others.
         if status.success() {

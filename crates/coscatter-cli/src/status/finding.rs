@@ -2,7 +2,7 @@
 
 use super::inquiry::Holder;
 use crate::units::{printable, some};
-use coscatter::observe::{Ended, Overview};
+use coscatter::observe::{Ended, Overview, SlowHost};
 use coscatter::{Fault, Rank, Round};
 use serde::Serialize;
 use std::fmt;
@@ -28,6 +28,8 @@ pub struct Finding {
     waiting_for: Vec<Wait>,
     /// Some ranks whose disks lack a block or a copy of a kept round.
     short_of_copies: Vec<Placed>,
+    /// The last few that have been replaced, and some that are slow now.
+    slow_hosts: Vec<SlowHost>,
     /// The newest first.
     outcomes: Vec<Outcome>,
 }
@@ -105,6 +107,7 @@ impl Finding {
             open_seconds: view.open_seconds,
             waiting_for: reasons.into_iter().filter(|(_, ranks)| !ranks.is_empty()).map(wait).collect(),
             short_of_copies: status.short_of_copies.iter().map(placed).collect(),
+            slow_hosts: view.slow_hosts,
             outcomes: view.outcomes.into_iter().map(Outcome::from).collect(),
         }
     }
@@ -153,6 +156,9 @@ impl fmt::Display for Finding {
         if !self.short_of_copies.is_empty() {
             let ranks = name(&self.short_of_copies);
             writeln!(f, "at risk   kept rounds are a copy short on {ranks}; the logs there say why")?;
+        }
+        for (at, slow) in self.slow_hosts.iter().enumerate() {
+            writeln!(f, "{:9} {}", if at == 0 { "slow" } else { "" }, printable(&slow.to_string()))?;
         }
         for (at, outcome) in self.outcomes.iter().enumerate() {
             writeln!(f, "{:9} {outcome}", if at == 0 { "last" } else { "" })?;

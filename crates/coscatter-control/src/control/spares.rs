@@ -3,8 +3,10 @@
 use super::{Control, Output};
 use crate::commit::coordinator::Coordinator;
 use crate::recovery::Attempt;
-use crate::vacancies::{Copying, Draining, LastLeases, Offer, Process, Reply, Verdict, lease_time};
-use coscatter_base::{BlockId, Malformed, Rank, Roster, Time};
+use crate::vacancies::{
+    Copying, Draining, Hold, LastLeases, Offer, Process, Reply, Survey, Verdict, lease_time,
+};
+use coscatter_base::{BlockId, Malformed, Rank, Roster, SlowHost, Time};
 use coscatter_channel::Mail;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -83,10 +85,11 @@ impl Control {
     }
 
     /// An epoch has begun. The processes that a move has replaced would see only silence, so the voters tell them.
-    pub fn end_moves(&mut self, now: Time) {
+    pub fn end_moves(&mut self, mail: &mut Mail) {
         let Some(coordinator) = &self.coordinator else { return };
+        self.vacancies.replacements.begin_epoch(mail, &coordinator.roster);
         for old in self.vacancies.begin_epoch(&coordinator.roster) {
-            self.directory.tell_of_successor(now, &old);
+            self.directory.tell_of_successor(mail.now, &old);
         }
     }
 
@@ -136,12 +139,35 @@ impl Control {
         }
     }
 
-    /// The caller asks whether a drain waits for a checkpoint. Only the leader says so.
+    /// The caller asks whether a drain waits for a checkpoint. Only the leader says so, or for a slow host rank 0.
     pub fn wants_checkpoint(&mut self, mail: &Mail) -> bool {
         self.vacancies.expect_checkpoints();
-        self.coordinator.as_ref().is_some_and(|it| {
-            self.vacancies.draining(mail.now, it).any(|(.., stage)| stage == Draining::AwaitsCheckpoint)
-        })
+        (mail.me == Rank(0) && self.vacancies.replacements.is_due())
+            || self.coordinator.as_ref().is_some_and(|it| {
+                self.vacancies.draining(mail.now, it).any(|(.., stage)| stage == Draining::AwaitsCheckpoint)
+            })
+    }
+
+    /// On rank 0, at the end of a survey. [`hold`](Self::hold) then says whether the round may go on.
+    pub fn review_hosts(&mut self, mail: &mut Mail, survey: &Survey) {
+        if let Some(coordinator) = &self.coordinator {
+            self.vacancies.replacements.review(mail, coordinator, survey);
+        }
+    }
+
+    /// What is to become of that round, for now.
+    pub fn hold(&mut self, mail: &mut Mail) -> Hold {
+        self.coordinator.as_ref().map_or(Hold::GoOn, |it| self.vacancies.hold(mail, (&self.settings, it)))
+    }
+
+    /// The hosts that have been replaced as slow, and those that are slow now.
+    pub fn slow_hosts(&self) -> &[SlowHost] {
+        self.vacancies.replacements.news()
+    }
+
+    /// Whether those have changed since the last call.
+    pub fn take_news_of_slow_hosts(&mut self) -> bool {
+        std::mem::take(&mut self.vacancies.replacements.has_news)
     }
 
     /// Whether a drained host's ranks are moving, so that any round that began now would have to be repeated.

@@ -1,4 +1,4 @@
-//! Hosts that the user wants the job to leave.
+//! Hosts that the user wants the job to leave, or that rank 0 has found slow.
 //!
 //! The leader first has the program take a checkpoint, and then it starts no round, so that no step is repeated. The old
 //! processes run until their successors shut them out. Only its command keeps a drain alive, and only while the host has
@@ -13,11 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const LIFE: Duration = Duration::from_secs(5);
+/// The name under which rank 0 drains a slow host. Only an unused spare takes those ranks.
+pub(super) const OWN_COMMAND: u64 = u64::MAX;
 
 pub(super) struct Drain {
     members: Vec<Process>,
     /// The round after which a checkpoint must come, if one must.
     checkpoint_after: Option<Round>,
+    /// It is void once another round has committed after this one.
+    last_commit: Option<Round>,
     failure: Option<Draining>,
     until: Time,
 }
@@ -31,7 +35,12 @@ pub(super) struct Drains {
 
 impl Drain {
     fn ranks(&self, coordinator: &Coordinator) -> Vec<Rank> {
-        self.members.iter().filter(|it| it.is_on(&coordinator.roster)).map(Process::rank).collect()
+        let is_valid = self.last_commit.is_none_or(|it| it == coordinator.commit_state.last_commit());
+        self.members
+            .iter()
+            .filter(|it| is_valid && it.is_on(&coordinator.roster))
+            .map(Process::rank)
+            .collect()
     }
 }
 
@@ -51,10 +60,26 @@ impl Drains {
         let drain = Drain {
             members: on_host.map(|it| Process::Member(it.rank, it.incarnation)).collect(),
             checkpoint_after: (has_checkpoints && !at_once).then_some(after),
+            last_commit: None,
             failure: known.and_then(|it| it.failure),
             until: now + LIFE,
         };
         self.by_command.insert(command, drain);
+    }
+
+    /// Rank 0 wants the host of this rank drained while that is the last commit, or none.
+    pub fn hear_of_slow_host(&mut self, now: Time, coordinator: &Coordinator, wish: Option<(Rank, Round)>) {
+        let (known, roster) = (self.by_command.remove(&OWN_COMMAND), &coordinator.roster);
+        let Some((rank, after)) = wish.filter(|it| it.0.index() < roster.topology().size()) else { return };
+        let member = |&it: &Rank| Process::Member(it, roster.member_infos()[it.index()].incarnation);
+        let drain = Drain {
+            members: roster.topology().members(roster.topology().host(rank)).iter().map(member).collect(),
+            checkpoint_after: None,
+            last_commit: Some(after),
+            failure: known.filter(|it| it.last_commit == Some(after)).and_then(|it| it.failure),
+            until: now + LIFE,
+        };
+        self.by_command.insert(OWN_COMMAND, drain);
     }
 
     /// A share of this move has been given back. Unless it has only lapsed, another try would just hold the job up again.
@@ -100,7 +125,10 @@ impl Drains {
                 Draining::Moving
             } else if 2 * voters.iter().filter(|(voter, _)| ranks.contains(voter)).count() >= voters.len() {
                 Draining::NeedsItsVoters
-            } else if !takers.have_room_for(now, ranks.len(), &self.ranks(now, coordinator)) {
+            } else if !match command {
+                OWN_COMMAND => takers.has_unused_spare(now, ranks.len()),
+                _ => takers.have_room_for(now, ranks.len(), &self.ranks(now, coordinator)),
+            } {
                 Draining::AwaitsSpare
             } else if drain.checkpoint_after.is_some_and(|after| checkpoint <= Some(after)) {
                 Draining::AwaitsCheckpoint

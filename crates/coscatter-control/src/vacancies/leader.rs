@@ -1,6 +1,7 @@
 //! The leader's part: it plans moves, and polls for their leases.
 
 use super::deputies;
+use super::drains::OWN_COMMAND;
 use super::leases::MAX_MOVES;
 use super::missed::{lost_hosts, missed_ranks};
 use super::offer::{Cause, Draining, Move, Offer, Purpose, Seat, Verdict};
@@ -76,7 +77,7 @@ impl Vacancies {
             |(_, ranks, stage): (_, Vec<Rank>, _)| stage == Draining::Moving && poll.of.ranks().eq(ranks);
         let stands = poll.is_renewal
             || match poll.of.cause {
-                Cause::Drain => self.draining(mail.now, coordinator).any(is_drained),
+                Cause::Drain | Cause::Slowness => self.draining(mail.now, coordinator).any(is_drained),
                 Cause::Loss | Cause::Return => is_called_for(mail, settings, &coordinator.roster, &poll.of),
             };
         if !stands {
@@ -121,18 +122,23 @@ impl Vacancies {
         let alone = |ranks: Vec<Rank>| Vec::from_iter(ranks.into_iter().map(|rank| (rank, offer.taker)));
         let (cause, mut shares) = match &offer.purpose {
             Purpose::Spare => {
-                let (cause, hosts) = self.vacant_hosts(mail, (settings, coordinator), &moving);
+                let (cause, mut hosts) = self.vacant_hosts(mail, (settings, coordinator), offer, &moving);
+                if offer.is_last_resort
+                    && !self.takers.has_turn(now, offer, topology.size(), !hosts.is_empty())
+                {
+                    hosts.clear();
+                }
                 (
                     cause,
                     alone(self.takers.for_spare(now, roster, offer.taker, hosts).map_err(Verdict::NoRoom)?),
                 )
             }
             Purpose::Absorb(_) => {
-                let (cause, hosts) = self.vacant_hosts(mail, (settings, coordinator), &moving);
+                let (cause, hosts) = self.vacant_hosts(mail, (settings, coordinator), offer, &moving);
                 (cause, self.absorb(mail, coordinator, offer, (cause, hosts.concat())).unwrap_or_default())
             }
             Purpose::TakeBack => {
-                let (cause, mut hosts) = self.vacant_hosts(mail, (settings, coordinator), &moving);
+                let (cause, mut hosts) = self.vacant_hosts(mail, (settings, coordinator), offer, &moving);
                 let was_ours = |rank: &Rank| offer.stopped.iter().any(|it| it.rank() == *rank);
                 hosts.retain(|ranks| cause == Cause::Loss && ranks.iter().all(was_ours));
                 (cause, alone(hosts.concat()))
@@ -185,14 +191,19 @@ impl Vacancies {
         &self,
         mail: &mut Mail,
         (settings, coordinator): (&Settings, &Coordinator),
+        offer: &Offer,
         moving: &BTreeSet<Rank>,
     ) -> (Cause, Vec<Vec<Rank>>) {
         let missed = missed_ranks(mail, coordinator);
-        let drained = self.draining(mail.now, coordinator).find(|(_, ranks, stage)| {
-            *stage == Draining::Moving && moving.is_empty() && missed.iter().all(|it| ranks.contains(it))
+        let is_unused_spare = offer.purpose == Purpose::Spare && !offer.is_last_resort;
+        let drained = self.draining(mail.now, coordinator).find(|(command, ranks, stage)| {
+            *stage == Draining::Moving
+                && (*command != OWN_COMMAND || is_unused_spare)
+                && moving.is_empty()
+                && missed.iter().all(|it| ranks.contains(it))
         });
-        if let Some((_, ranks, _)) = drained {
-            return (Cause::Drain, vec![ranks]);
+        if let Some((command, ranks, _)) = drained {
+            return (if command == OWN_COMMAND { Cause::Slowness } else { Cause::Drain }, vec![ranks]);
         }
         let mut hosts = lost_hosts(mail, coordinator, settings.timeout);
         let is_spoken_for = |&rank: &Rank| {

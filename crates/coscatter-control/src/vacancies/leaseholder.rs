@@ -17,6 +17,9 @@ const SECOND_THOUGHT: Duration = Duration::from_secs(1);
 /// The same for a job that is starting again. The machine that has the rank on its command line may be late.
 const LATE_START: Duration = Duration::from_secs(3);
 
+/// Nobody watches the move of a slow host, so a program that hangs before its join must not hold the job for good.
+const LONGEST_UNASKED_MOVE: Duration = Duration::from_secs(300);
+
 /// What a launcher must do.
 #[derive(Debug, PartialEq)]
 pub enum Duty {
@@ -28,6 +31,8 @@ pub enum Duty {
     TakeBack(Rank),
     /// Count this rank as another's from now on.
     LetGo(Rank),
+    /// Be a spare of last resort: the job has moved all its ranks elsewhere, since its machine is slow.
+    StandBy,
 }
 
 /// The leases of one launcher.
@@ -37,8 +42,13 @@ pub struct Leaseholder {
     host: String,
     /// When the lease of each taken move ends.
     ends: BTreeMap<u64, Time>,
+    /// When each move of a slow host is given back, however often its lease is renewed.
+    limits: BTreeMap<u64, Time>,
     /// The last few moves whose ranks have joined.
     joined: VecDeque<u64>,
+    has_joined: bool,
+    /// Its ranks that the job is moving elsewhere, since its machine is slow.
+    slow: BTreeSet<Rank>,
     failed_since: BTreeMap<Rank, Time>,
     /// The ranks whose stopped processes were those of an earlier launcher.
     inherited: BTreeSet<Rank>,
@@ -50,8 +60,21 @@ pub struct Leaseholder {
 impl Leaseholder {
     /// A launcher on `host`, which begins with this `offer`.
     pub fn new(offer: Offer, host: String) -> Leaseholder {
-        let (ends, joined, failed_since, inherited, abandoned, duties) = Default::default();
-        Leaseholder { offer, host, ends, joined, failed_since, inherited, abandoned, duties }
+        let (ends, limits, joined, has_joined, slow, failed_since, inherited, abandoned, duties) =
+            Default::default();
+        Leaseholder {
+            offer,
+            host,
+            ends,
+            limits,
+            joined,
+            has_joined,
+            slow,
+            failed_since,
+            inherited,
+            abandoned,
+            duties,
+        }
     }
 
     /// What it says to the job.
@@ -73,6 +96,9 @@ impl Leaseholder {
             && self.wants(granted, reply.size)
         {
             self.ends.insert(granted.id, sent.saturating_add(*left));
+            self.limits.extend(
+                (granted.cause == Cause::Slowness).then_some((granted.id, now + LONGEST_UNASKED_MOVE)),
+            );
             self.offer.taken.push(granted.clone());
             let ranks = self.ranks_in(granted);
             ranks.iter().for_each(|&rank| self.forget(rank));
@@ -91,7 +117,12 @@ impl Leaseholder {
         let patience = match succession {
             Succession::Done => {
                 self.forget(rank);
-                return self.duties.push_back(Duty::LetGo(rank));
+                self.duties.push_back(Duty::LetGo(rank));
+                if self.slow.remove(&rank) && self.slow.is_empty() {
+                    (self.offer.is_last_resort, self.has_joined) = (true, false);
+                    self.duties.push_back(Duty::StandBy);
+                }
+                return;
             }
             Succession::Pending => {
                 self.failed_since.remove(&rank);
@@ -161,9 +192,14 @@ impl Leaseholder {
         self.is_joining(rank) || self.abandoned.contains(&rank)
     }
 
-    /// Whether any share has joined.
+    /// The process of `rank` has heard that the job is moving it for being slow, or that it is not.
+    pub fn note_slow(&mut self, rank: Rank, is_slow: bool) {
+        _ = if is_slow { self.slow.insert(rank) } else { self.slow.remove(&rank) };
+    }
+
+    /// Whether any share has joined, since it last became a spare.
     pub fn has_joined(&self) -> bool {
-        !self.joined.is_empty()
+        self.has_joined
     }
 
     /// The process of `rank` has itself said that it joined.
@@ -257,18 +293,20 @@ impl Leaseholder {
     }
 
     fn expire(&mut self, now: Time) {
-        while let Some((&id, _)) = self.ends.iter().find(|(_, end)| now >= **end) {
+        while let Some((&id, _)) = self.ends.iter().chain(&self.limits).find(|(_, end)| now >= **end) {
             self.lose(id, Ending::Lapsed);
         }
     }
 
     fn remove(&mut self, id: u64) -> Option<Move> {
         self.ends.remove(&id);
+        self.limits.remove(&id);
         self.offer.taken.extract_if(.., |it| it.id == id).next()
     }
 
     fn finish(&mut self, id: u64) {
         self.remove(id);
+        self.has_joined = true;
         self.joined.truncate(MAX_MOVES);
         self.joined.push_front(id);
     }

@@ -81,6 +81,12 @@ impl Leases {
             .any(|it| it.ending == Some(Ending::NoThirdCopies) && it.of.ranks().any(|it| it == rank))
     }
 
+    /// Whether the move of a slow host that was leased `since` then has failed, so that another try would too.
+    pub fn has_failed_since(&self, since: Time) -> bool {
+        let is_meant = |it: &&Lease| it.of.cause == Cause::Slowness && it.recorded_at >= since;
+        self.0.values().filter(is_meant).any(|it| it.ending.is_some_and(|why| why != Ending::Lapsed))
+    }
+
     pub fn release(&mut self, ids: &[u64]) {
         self.0.retain(|id, _| !ids.contains(id));
     }
@@ -91,7 +97,8 @@ impl Leases {
 
     /// The ranks of drained hosts that are being started elsewhere.
     pub fn drained(&self, now: Time) -> impl Iterator<Item = Rank> {
-        self.moves(now).filter(|it| it.cause == Cause::Drain && !self.is_revoked(it.id)).flat_map(Move::ranks)
+        let is_drain = |it: &&Move| matches!(it.cause, Cause::Drain | Cause::Slowness);
+        self.moves(now).filter(is_drain).filter(|it| !self.is_revoked(it.id)).flat_map(Move::ranks)
     }
 
     /// Records or renews a lease, unless that would break the invariant. The `holders` together have all blocks.

@@ -24,15 +24,18 @@ mod missed;
 mod offer;
 mod overlaps;
 mod poll;
+mod replacements;
 mod reserves;
 mod restarted;
 mod seeds;
+mod slowness;
 mod takers;
 mod unleased;
 
 pub use deputies::Copying;
 pub use leaseholder::{Duty, Leaseholder};
 pub use offer::{Cause, Draining, Ending, Move, Offer, Process, Purpose, Reply, Verdict};
+pub use replacements::{Hold, Survey};
 pub use reserves::LastLeases;
 pub use seeds::reserve_seeds;
 
@@ -71,6 +74,7 @@ pub(crate) struct Vacancies {
     pub deputy: deputies::Deputy,
     /// A deputy for which this rank's join waits has fetched more.
     pub has_deputy_advanced: bool,
+    pub replacements: Box<replacements::Replacements>,
     holder: Holder,
     leases: Leases,
     drains: Drains,
@@ -153,6 +157,7 @@ impl Vacancies {
             return Reply { verdict: Verdict::Closed, ..reply };
         }
         self.take_back(offer);
+        self.replacements.hear_offer(mail.now, offer);
         self.release_dead_takers(mail, settings, roster);
         let is_leader = self.leads(mail, coordinator);
         if is_leader {
@@ -313,6 +318,11 @@ impl Vacancies {
             || self.draining(now, coordinator).any(|it| it.2 == Draining::Moving)
     }
 
+    /// What rank 0 is to do with the round that it has last reviewed.
+    pub fn hold(&mut self, mail: &mut Mail, (settings, coordinator): (&Settings, &Coordinator)) -> Hold {
+        self.replacements.hold(mail, coordinator, &self.leases, lease_time(settings))
+    }
+
     /// The ranks that moves are replacing, under leases that this voter has recorded.
     pub fn leased(&self, now: Time) -> impl Iterator<Item = Rank> {
         self.leases.moves(now).filter(|it| !self.leases.is_revoked(it.id)).flat_map(Move::ranks)
@@ -395,9 +405,22 @@ impl Vacancies {
                     self.grants.insert(id, Grant { of, at, stale_at: at + GRANT_LIFE + gap, until });
                 }
             }
+            (Message::SlowHosts(epoch, number, news), Some(coordinator)) if epoch == coordinator.epoch() => {
+                self.replacements.spread(mail, coordinator, number, news)
+            }
+            (Message::HeardOfSlowHosts(epoch, number), Some(coordinator)) if epoch == coordinator.epoch() => {
+                self.replacements.hear_child(mail, coordinator, number, from)
+            }
+            (Message::PastMoves(past), _) => self.replacements.hear_past(past),
+            (Message::Replace(epoch, wish), Some(coordinator)) if epoch == coordinator.epoch() => {
+                self.drains.hear_of_slow_host(mail.now, coordinator, wish)
+            }
             // This rank has restarted, or is no voter any more.
             (
                 Message::Holds(_)
+                | Message::SlowHosts(..)
+                | Message::HeardOfSlowHosts(..)
+                | Message::Replace(..)
                 | Message::Request(..)
                 | Message::Recorded
                 | Message::Ping

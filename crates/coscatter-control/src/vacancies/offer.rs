@@ -14,6 +14,8 @@ pub struct Offer {
     pub job: Option<u64>,
     /// The most ranks that it can run as a spare.
     pub room: u32,
+    /// Its machine has been replaced as slow, so it takes ranks only if no other spare can.
+    pub is_last_resort: bool,
     /// What it wants.
     pub purpose: Purpose,
     /// The moves whose ranks it is starting. This renews their leases.
@@ -78,6 +80,8 @@ pub enum Cause {
     Drain,
     /// Another machine runs their command.
     Return,
+    /// The job has found their host slow, and drains it.
+    Slowness,
 }
 
 /// The replacement of some processes, under one lease. It is over for good once an epoch lacks one of them.
@@ -215,6 +219,7 @@ impl Offer {
             taker,
             job: None,
             room,
+            is_last_resort: false,
             purpose,
             taken: Vec::new(),
             given_back: Vec::new(),

@@ -3,7 +3,7 @@
 use super::holder::Question;
 use super::offer::Move;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{EpochId, Incarnation, MemberInfo, Rank, Time};
+use coscatter_base::{EpochId, Incarnation, MemberInfo, Rank, Round, SlowHost, Time};
 use coscatter_channel::{Mail, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +55,14 @@ pub(super) enum Message {
     Recorded,
     /// The channel's acknowledgement is the answer.
     Ping,
+    /// Down the tree, with its number in the epoch.
+    SlowHosts(EpochId, u64, Vec<SlowHost>),
+    /// Up the tree: a whole subtree has the news of this number.
+    HeardOfSlowHosts(EpochId, u64),
+    /// To a rank 0 that may be new.
+    PastMoves(Vec<SlowHost>),
+    /// From rank 0 to the leader: drain the slow host of this rank while that is the last commit, or drain none.
+    Replace(EpochId, Option<(Rank, Round)>),
     /// The rest go only by post: a ping, its answer, and a request to a voter that has restarted.
     Hail,
     Here,

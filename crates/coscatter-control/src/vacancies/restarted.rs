@@ -62,6 +62,10 @@ impl Vacancies {
             | Message::Appoint(..)
             | Message::Appointed
             | Message::Copying
+            | Message::SlowHosts(..)
+            | Message::HeardOfSlowHosts(..)
+            | Message::PastMoves(_)
+            | Message::Replace(..)
             | Message::Declined(_) => return false,
         };
         answer.into_iter().for_each(|it| directory.post_poll(from, encode(&(id, number, it))));

@@ -22,6 +22,7 @@ enum Kind {
 
 struct Taker {
     kind: Kind,
+    is_last_resort: bool,
     /// It gets no share after the first of these times, and is forgotten at the second.
     fresh_until: Time,
     until: Time,
@@ -47,7 +48,10 @@ impl Takers {
         let size = roster.topology().size();
         if self.0.len() < size + MAX_MOVES {
             let [fresh_until, until] = [HEAD_START, OFFER_LIFE].map(|it| now + 2 * offer.gap(size) + it);
-            self.0.insert(offer.taker, Taker { kind, fresh_until, until, turn_at });
+            self.0.insert(
+                offer.taker,
+                Taker { kind, is_last_resort: offer.is_last_resort, fresh_until, until, turn_at },
+            );
         }
     }
 
@@ -63,6 +67,11 @@ impl Takers {
         })
     }
 
+    /// Whether one that has not been found slow could take so many `ranks`.
+    pub fn has_unused_spare(&self, now: Time, ranks: usize) -> bool {
+        self.spares(now).any(|(name, room)| room >= ranks && !self.0[&name].is_last_resort)
+    }
+
     /// Whether a spare could take so many `ranks`, or an absorber that has none of the `leaving` ones.
     pub fn have_room_for(&self, now: Time, ranks: usize, leaving: &BTreeSet<Rank>) -> bool {
         let absorbs = |it: &Taker| matches!(it.kind, Kind::Absorber(own) if !leaving.contains(&own));
@@ -72,7 +81,8 @@ impl Takers {
 
     /// The ranks that the spare of this `name` takes of the vacant `hosts`, or the number for which it lacks the room.
     ///
-    /// It takes one machine, which can count as several hosts. It takes more if no other spare could.
+    /// It takes one machine, which can count as several hosts. It takes more if no other spare could. One of last
+    /// resort leaves to the unused ones what they have room for.
     pub fn for_spare(
         &self,
         now: Time,
@@ -83,8 +93,13 @@ impl Takers {
         let room = self.spares(now).find(|it| it.0 == name).map_or(0, |it| it.1);
         let machine = |ranks: &[Rank]| ranks.first().map(|it| &roster.member_infos()[it.index()].host.name);
         let (mut ranks, mut too_many) = (Vec::new(), None);
+        let is_last_resort = |name| self.0.get(&name).is_some_and(|it| it.is_last_resort);
         for members in hosts {
-            let has_other_spare = self.spares(now).any(|it| it.0 != name && it.1 >= members.len());
+            if is_last_resort(name) && self.has_unused_spare(now, members.len()) {
+                continue;
+            }
+            let is_peer = |other| other != name && is_last_resort(other) == is_last_resort(name);
+            let has_other_spare = self.spares(now).any(|it| is_peer(it.0) && it.1 >= members.len());
             if ranks.len() + members.len() > room {
                 too_many = Some(members.len() as u32);
             } else if ranks.is_empty() || machine(&ranks) == machine(&members) || !has_other_spare {
@@ -94,7 +109,7 @@ impl Takers {
         too_many.filter(|_| ranks.is_empty() && room > 0).map_or(Ok(ranks), Err)
     }
 
-    /// Whether the absorber with this `offer` has waited long enough, if there `is_vacancy`.
+    /// Whether the absorber or the spare of last resort with this `offer` has waited long enough, if there `is_vacancy`.
     pub fn has_turn(&mut self, now: Time, offer: &Offer, size: usize, is_vacancy: bool) -> bool {
         let Some(Taker { turn_at, .. }) = self.0.get_mut(&offer.taker) else { return false };
         *turn_at = is_vacancy.then(|| turn_at.unwrap_or(now + 2 * offer.gap(size) + HEAD_START));

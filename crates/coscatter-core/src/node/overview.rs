@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::io::Status;
-use coscatter_base::{Fault, Outcome, Rank, Round};
+use coscatter_base::{Fault, Outcome, Rank, Round, SlowHost};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -36,6 +36,8 @@ pub struct Overview {
     pub host_names: BTreeMap<Rank, String>,
     /// While an epoch is being founded: the neighbour in the tree that this rank is waiting for.
     pub held_by: Option<Neighbour>,
+    /// The last few hosts that have been replaced as slow, and some that are slow now.
+    pub slow_hosts: Vec<SlowHost>,
 }
 
 impl Overview {
@@ -53,6 +55,7 @@ impl Overview {
             outcomes: Vec::new(),
             host_names: [(rank, host_name)].into(),
             held_by: None,
+            slow_hosts: Vec::new(),
         }
     }
 }
@@ -105,6 +108,7 @@ impl Node {
             host_names: named.filter_map(host_name).collect(),
             held_by: holder
                 .map(|member_info| Neighbour { rank: member_info.rank, address: member_info.address }),
+            slow_hosts: self.control.slow_hosts().to_vec(),
             status,
         }
     }

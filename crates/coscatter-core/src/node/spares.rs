@@ -2,7 +2,7 @@
 
 use super::{Action, Node, Notice};
 use crate::blocks::Results;
-use coscatter_base::{BlockId, Malformed, Rank, Time};
+use coscatter_base::{BlockId, Malformed, Obstacle, Rank, Time};
 use coscatter_control::{Copying, LastLeases, Offer, Reply};
 use std::net::SocketAddr;
 
@@ -10,6 +10,11 @@ impl Node {
     /// For a rank that has a launcher: names ranks to greet beside the seeds, until the next epoch begins.
     pub fn set_contacts(&mut self, contacts: Vec<SocketAddr>) {
         self.control.set_contacts(contacts);
+    }
+
+    /// Says what stands against moving this rank unasked. Until then that is its lack of a launcher.
+    pub fn set_obstacle(&mut self, obstacle: Option<Obstacle>) {
+        self.mobility.obstacle = obstacle;
     }
 
     /// For a job on several launchers: a start that lacks stores which one may have taken over waits, at most until `limit`.

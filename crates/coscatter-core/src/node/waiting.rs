@@ -3,7 +3,7 @@
 use super::round::Current;
 use super::{Node, Status, Ticket};
 use crate::blocks::Results;
-use coscatter_base::{Fault, Settings, Time};
+use coscatter_base::{Fault, Remedy, Settings, Time};
 use coscatter_control::Heartbeat;
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ impl Node {
             None => "joining",
             Some(_) if !self.results.has_caught_up() => "catching up",
             Some(_) if self.control.holds_calls(&self.mail) => "held for a drain",
+            Some(current) if !current.is_uncalled() && self.is_replacing_a_host() => "held for a drain",
             Some(current) => current.stage(),
         };
         // The news can be a heartbeat old, but there is no plan before all have called.
@@ -50,6 +51,10 @@ impl Node {
             short_of_copies: news.short_of_copies,
             leader: self.control.leader(),
         }
+    }
+
+    fn is_replacing_a_host(&self) -> bool {
+        self.control.slow_hosts().iter().any(|it| it.remedy == Remedy::Moving)
     }
 
     /// No wait goes unexplained: after one timeout, then two, four and so on, a warning names the cause.

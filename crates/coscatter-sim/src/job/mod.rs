@@ -78,6 +78,8 @@ pub struct Process {
     pub finish: Finish,
     /// Its resends and its detours, in all its commits.
     pub repairs: [u64; 2],
+    /// What it has last heard of slow hosts.
+    pub slow_hosts: Vec<coscatter_base::SlowHost>,
     born: Time,
     wall_clock: Time,
     inbox: Vec<Event>,
@@ -122,6 +124,8 @@ pub struct Job {
     pub declared: Option<coscatter_base::LostStores>,
     /// Whether an operator declares lost, rightly or not, whichever stores a start lacks, before it can stop for them.
     pub declares_every_loss: bool,
+    /// From where the programs say that they resume. With this, every rank counts as having a launcher.
+    pub resumption: Option<coscatter_base::Resumption>,
     /// By machine, as its launcher has last heard them.
     pub reserve_seeds: BTreeMap<usize, Vec<SocketAddr>>,
     /// The frames between hosts, while they are counted.
@@ -152,6 +156,7 @@ impl Job {
             may_resize: false,
             declared: None,
             declares_every_loss: false,
+            resumption: None,
             opens: BTreeMap::new(),
             reserve_seeds: BTreeMap::new(),
             traffic: None,
@@ -245,6 +250,9 @@ impl Job {
         let mut node = Box::new(Node::new(settings, boot));
         node.set_links(scenario.links);
         *node.crew() = Crew::new(1 + (entropy % scenario.threads) as usize, None);
+        if self.resumption.is_some() {
+            node.set_obstacle(None);
+        }
         if self.may_resize {
             node.allow_resize();
         }
@@ -266,6 +274,7 @@ impl Job {
             judged: (None, 0),
             finish: Finish::default(),
             repairs: [0; 2],
+            slow_hosts: Vec::new(),
             born,
             wall_clock,
             inbox: Vec::new(),

@@ -7,8 +7,8 @@ use crate::net::MemberInfos;
 use crate::scenario::FaultMix;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
-use coscatter_base::{CommitState, Finish, MemberInfo, Roster, Round, mix};
-use coscatter_core::node::{Answer, Notice};
+use coscatter_base::{CommitState, Finish, MemberInfo, Remedy, Resumption, Roster, Round, SlowHost, mix};
+use coscatter_core::node::{Answer, Notice, Request};
 use std::sync::Arc;
 
 impl Job {
@@ -43,8 +43,31 @@ impl Job {
                 return Ok(());
             }
             Notice::Delivered => {}
+            Notice::SlowHosts(all) => {
+                let is_moving = |it: &&SlowHost| it.remedy == Remedy::Moving;
+                ensure!(
+                    all.iter().filter(is_moving).count() <= 1,
+                    "promise 36: two hosts move at once: {all:?}"
+                );
+                if let Some(moving) = all.iter().find(is_moving) {
+                    let state = &process.caller.commit_state;
+                    let resumes_from = match self.resumption {
+                        Some(Resumption::Commit) => state.kept().last().map(|it| it.round),
+                        Some(Resumption::Checkpoint) => state.checkpoint().map(|it| it.round),
+                        Some(Resumption::Unknown) | None => None,
+                    };
+                    let is_stale = state.decided().next() != moving.round;
+                    ensure!(
+                        resumes_from == Some(state.last_commit()) || is_stale,
+                        "promise 36: the program could not resume from where {moving}"
+                    );
+                    self.judge.any_restart = true;
+                }
+                process.slow_hosts = all;
+            }
             Notice::Joined { .. } => {
                 process.caller.has_joined = true;
+                process.caller.requests.extend(self.resumption.map(Request::Resumes));
                 let lacking = self.lacking(pid).into_iter().find(|&id| !self.judge.losses.may_have_lost(id));
                 ensure!(lacking.is_none(), "promise 9: {} has joined without {lacking:?}", self.name(pid));
             }

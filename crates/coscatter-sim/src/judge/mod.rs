@@ -103,9 +103,9 @@ pub struct Judge {
     restarts_without_disks: BTreeSet<Round>,
     /// At some time, more voters' disks were lost than the log tolerates.
     has_outlived_log: bool,
-    /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
+    /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted or rehearsed that.
     pub bad_disks: BTreeSet<Rank>,
-    any_restart: bool,
+    pub any_restart: bool,
     /// Ranks that no failure may name as unreachable: those on the side of a partition that has most voters.
     pub blameless: BTreeSet<Rank>,
     /// How many commits and failures have been seen, and how many of the commits were after all restarts.

@@ -5,7 +5,7 @@ use crate::disk::Disk;
 use crate::job::{Exit, Job};
 use crate::scenario::FaultMix;
 use anyhow::{Result, ensure};
-use coscatter_base::{BlockId, Rank, Roster, Stop, Time};
+use coscatter_base::{BlockId, Rank, Remedy, Roster, SlowHost, Stop, Time};
 use coscatter_control::{Duty, Ending, Leaseholder, Offer, Process, Purpose, Reply, Verdict};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -118,6 +118,7 @@ impl Launcher {
                     self.kill(job, &ranks)
                 }
                 Duty::TakeBack(rank) => self.start(job, rank, &voters.addresses),
+                Duty::StandBy => self.purpose = Purpose::Spare,
                 Duty::LetGo(rank) => _ = self.members.remove(&rank),
             }
         }
@@ -130,6 +131,12 @@ impl Launcher {
             );
         }
         Ok(is_busy || matches!(self.purpose(job), Purpose::Return(_)))
+    }
+
+    /// Whether it waits as a spare of last resort.
+    #[cfg(test)]
+    pub fn is_last_resort(&self) -> bool {
+        self.leases.offer().is_last_resort && self.leases.offer().purpose == Purpose::Spare
     }
 
     /// Whether it has a lease for `rank`.
@@ -188,6 +195,10 @@ impl Launcher {
                     .insert(rank, Process::Member(rank, roster.member_infos()[rank.index()].incarnation));
                 self.leases.note_joined(rank);
             }
+            let is_leaving = |it: &SlowHost| {
+                it.remedy == Remedy::Moving && it.host == job.scenario.host_name(self.machine)
+            };
+            self.leases.note_slow(rank, process.slow_hosts.iter().any(is_leaving));
             let is_superseded = process.node.is_none()
                 && matches!(process.exit, Some((Exit::Stopped(Stop::Superseded { .. }), _)));
             self.members

@@ -43,6 +43,8 @@ enum Act {
     /// A crash after which the machine's ports are silent.
     Unplug(usize),
     Wait(Duration),
+    /// Its link or its cores are a third as quick until the rest.
+    Slow(usize),
     AwaitCommit,
     /// The machine runs its command again.
     Return(usize),
@@ -105,7 +107,7 @@ impl Nemesis {
         };
         let loss = if job.agenda.rng.bool() { &[Unplug(other)][..] } else { &[Crash(other)] };
         let wait = Wait(job.agenda.rng.any_scale(ms(8000)));
-        let acts = match plot {
+        let mut acts = match plot {
             CalledOff => vec![Whisper],
             SpareDies => vec![DrainUntilGrant],
             ShareFails => vec![DrainUntilExit],
@@ -121,6 +123,9 @@ impl Nemesis {
                 vec![Crash(victim), AwaitCommit, Crash(other), AwaitCommit, Return(victim), Return(other)]
             }
         };
+        if job.agenda.rng.one_in(3) {
+            acts.insert(job.agenda.rng.usize(..acts.len()), Slow(job.agenda.rng.pick(&places)));
+        }
         job.say(1, || format!("nemesis: {plot:?} with machine {victim} of {places:?}"));
         let absorbs = matches!(plot, ShareFails | AbsorbedHostReturns | AbsorberReboots);
         let mut launchers = Vec::new();
@@ -239,6 +244,11 @@ impl Story {
                 job.net.machines[machine].is_down = true;
                 self.crash(job, machine);
             }
+            Act::Slow(machine) if job.agenda.rng.bool() => job.net.machines[machine].link_lag = 2,
+            Act::Slow(machine) => {
+                let slowed = &mut job.net.machines[machine];
+                (slowed.core_lag, slowed.turn) = (2, Some(job.scenario.hardware.turn * 3 / 2));
+            }
             Act::Wait(time) => return Ok(job.agenda.now >= self.acted_at + time),
             Act::AwaitGrant => return Ok(self.launchers.last().is_some_and(|it| it.grants > 0)),
             Act::AwaitCommit => {
@@ -264,6 +274,7 @@ impl Story {
                 }
             }
             Act::Rest => {
+                job.net.machines.iter_mut().for_each(|it| (it.link_lag, it.core_lag, it.turn) = (0, 0, None));
                 if job.agenda.now < self.after.1 + 2 * job.scenario.timeout + ms(8000) {
                     return Ok(false);
                 }

@@ -11,7 +11,7 @@ use crate::progress::engine::lacking_bytes;
 use crate::progress::requests::{InCallback, RequestQueue};
 use bytemuck::Pod;
 use bytes::Bytes;
-use coscatter_base::{BlockId, CheckpointRecord, Collective, Layout, Op, Rank, Round, Stats};
+use coscatter_base::{BlockId, CheckpointRecord, Collective, Layout, Op, Rank, Resumption, Round, Stats};
 use coscatter_core::node::{Answer, Call, CheckpointCall, Request, Ticket};
 use coscatter_core::{CheckpointIndex, Extent};
 use coscatter_data::Intent;
@@ -147,7 +147,7 @@ impl World {
         self.engine.requests.gathered(self.call(call, deadline)?)
     }
 
-    /// Whether the job wants a checkpoint now, because a host is to be drained. Collective.
+    /// Whether the job wants a checkpoint now, because a host is to be drained, or replaced as slow. Collective.
     ///
     /// It is a short round, and gives all ranks the same answer. Ask at the end of each step.
     ///
@@ -178,6 +178,7 @@ impl World {
     pub fn last_checkpoint(&self) -> Result<Option<Checkpoint>> {
         spare::make_room();
         let requests = &self.engine.requests;
+        requests.note_resumption(Resumption::Checkpoint);
         let mut last = requests.commit_state()?.checkpoint().cloned();
         while let Some(record) = last {
             match self.index_of(&record) {

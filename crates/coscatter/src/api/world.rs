@@ -422,7 +422,14 @@ impl World {
     /// # Panics
     /// In a forked child, as [`kept`](Self::kept) does.
     pub fn last_committed(&self) -> Option<Commit> {
-        self.kept().pop()
+        self.try_last_committed().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    #[doc(hidden)] // For the bindings, which can give an error.
+    pub fn try_last_committed(&self) -> Result<Option<Commit>> {
+        let last = self.try_kept()?.pop();
+        self.engine.requests.note_resumption(coscatter_base::Resumption::Commit);
+        Ok(last)
     }
 
     /// The committed rounds that can still be opened and read, oldest first.

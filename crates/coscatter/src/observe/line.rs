@@ -1,6 +1,6 @@
 //! What a recording holds.
 
-use coscatter_base::{Durability, Op, Policy, Rank, Round, Stats, Type};
+use coscatter_base::{Durability, Op, Policy, Rank, Round, SlowHost, Stats, Type};
 use serde::{Deserialize, Serialize};
 
 /// One line of a rank's recording. Its file is `JOB.RANK.START.jsonl`, with a new one for each restart.
@@ -21,6 +21,8 @@ pub enum Line {
         /// From rank 0's call until the commit.
         seconds: f64,
     },
+    /// A host was found slow, or more was done about it. Only rank 0 records it.
+    SlowHost(Box<SlowHost>),
     /// A call of this rank failed.
     Failed {
         /// Its round.

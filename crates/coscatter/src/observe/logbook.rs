@@ -5,7 +5,7 @@
 //! A rank opens the launcher's descriptor, since a wrapper may have closed its own. In a container it has only its own.
 
 use crate::Config;
-use coscatter_base::{Incarnation, Rank, Roster};
+use coscatter_base::{Incarnation, Obstacle, Rank, Roster};
 use coscatter_control::LastLeases;
 use coscatter_os::growing_a_file;
 use coscatter_os::standard_streams;
@@ -40,6 +40,17 @@ pub enum Note {
     LastLeases(Rank, Option<(LastLeases, Duration)>),
     /// The job has closed, so it misses nobody.
     Closed,
+    /// The job is replacing a slow host, so this rank's call will fail as after a restart.
+    Interrupted {
+        /// The rank.
+        rank: Rank,
+        /// That host is its own.
+        is_slow: bool,
+    },
+    /// A call of that rank has committed since.
+    WentOn(Rank),
+    /// The program has ended at such a failure, so no move is to begin unasked.
+    EndsAtRestart,
 }
 
 fn append(mut file: &File, note: &Note) -> io::Result<()> {
@@ -145,6 +156,31 @@ impl Entry {
         growing_a_file(|| append(&file, &Note::LastLeases(self.rank, None))).is_ok().then_some(left)
     }
 
+    pub fn note_interrupted(&self, is_slow: bool) {
+        self.append(&Note::Interrupted { rank: self.rank, is_slow });
+    }
+
+    pub fn note_went_on(&self) {
+        self.append(&Note::WentOn(self.rank));
+    }
+
+    /// Whether an earlier process of this rank was interrupted, and did not go on.
+    pub fn was_interrupted(&self) -> bool {
+        parse(&self.text()).fold(false, |was, note| match note {
+            Note::Interrupted { rank, .. } => was || rank == self.rank,
+            Note::WentOn(rank) => was && rank != self.rank,
+            _ => was,
+        })
+    }
+
+    /// Only a launcher that speaks to the job says which ranks are leased, and only such a one takes a rank back.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let notes = Vec::from_iter(parse(&self.text()));
+        let has_standby = notes.iter().any(|it| matches!(it, Note::Leased(_)));
+        let has_ended = notes.contains(&Note::EndsAtRestart);
+        has_ended.then_some(Obstacle::EndsAtRestart).or((!has_standby).then_some(Obstacle::NoLauncher))
+    }
+
     pub fn note_closed(&self) {
         self.append(&Note::Closed);
     }
@@ -178,6 +214,9 @@ impl Entry {
             | Note::Joined(..)
             | Note::Listens(..)
             | Note::Superseded(_)
+            | Note::Interrupted { .. }
+            | Note::WentOn(_)
+            | Note::EndsAtRestart
             | Note::Closed => known,
         })
     }

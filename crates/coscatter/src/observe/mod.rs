@@ -20,7 +20,7 @@ pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::os::ledger::Ledger;
 pub use crate::store::{grant_permit, job_in_store, make_job, read_in_store, write_in_store};
 pub use crate::transport::{ask, ranks_here};
-pub use coscatter_base::{Busy, Finish, Limit, Straggler, name_ranks};
+pub use coscatter_base::{Busy, Finish, Lag, Limit, Obstacle, Remedy, SlowHost, Straggler, name_ranks};
 pub use coscatter_control::{
     Cause, Draining, Duty, Ending, Leaseholder, Offer, Process, Purpose, Reply, Verdict,
 };

@@ -8,7 +8,7 @@ use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::error::Result;
 use crate::os::close_on_fork::CloseOnFork;
-use coscatter_base::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
+use coscatter_base::{Durability, EpochId, Obstacle, Rank, Record, Remedy, Roster, Round, SlowHost, Stats};
 use coscatter_control::{LastLeases, reserve_seeds};
 use coscatter_core::node::{Answer, Notice, Stop};
 use coscatter_data::combine::Block;
@@ -30,6 +30,12 @@ pub(crate) struct Observer {
     pub is_held_up: bool,
     /// The round of the last checkpoint, and its bytes.
     checkpoint: Option<(Round, u64)>,
+    /// What stands against moving this rank unasked.
+    pub obstacle: Option<Obstacle>,
+    host: String,
+    slow_hosts: Vec<SlowHost>,
+    /// The launcher has been told of a move, and not yet of a commit after that.
+    is_interrupted: bool,
     _locator: Option<CloseOnFork<std::fs::File>>,
 }
 
@@ -55,6 +61,14 @@ impl Observer {
             },
             is_held_up: false,
             contacts: for_launcher.as_ref().map(Entry::contacts),
+            obstacle: match &for_launcher {
+                _ if !config.replaces_slow_hosts => Some(Obstacle::TurnedOff),
+                Some(entry) => entry.obstacle(),
+                None => Some(Obstacle::NoLauncher),
+            },
+            host: String::new(),
+            slow_hosts: Vec::new(),
+            is_interrupted: for_launcher.as_ref().is_some_and(Entry::was_interrupted),
             for_launcher,
             checkpoint: None,
             _locator: locator::wear(config),
@@ -90,8 +104,17 @@ impl Observer {
             }
             _ => self.is_held_up,
         };
+        if let Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) = notice
+            && self.is_interrupted
+            && **stats != Stats::default()
+        {
+            self.is_interrupted = false;
+            self.for_launcher.iter().for_each(Entry::note_went_on);
+        }
         match notice {
+            Notice::SlowHosts(all) => self.note_slow_hosts(all),
             Notice::Roster(roster) => {
+                self.host.clone_from(&roster.member_infos()[self.rank.index()].host.name);
                 if let Some(entry) = &mut self.for_launcher {
                     let reserve_seeds = reserve_seeds(roster, &self.seeds);
                     entry.note_epoch(self.rank, roster, &reserve_seeds);
@@ -129,6 +152,26 @@ impl Observer {
                 self.record(|| Line::Failed { round: *round, fault: fault.to_string() });
             }
             _ => {}
+        }
+    }
+
+    fn note_slow_hosts(&mut self, all: &[SlowHost]) {
+        if let Some(moving) = all.iter().find(|it| it.remedy == Remedy::Moving) {
+            self.is_interrupted = true;
+            self.for_launcher.iter().for_each(|it| it.note_interrupted(moving.host == self.host));
+        }
+        let known = std::mem::replace(&mut self.slow_hosts, all.to_vec());
+        let is_new = |it: &&SlowHost| {
+            !known
+                .iter()
+                .any(|old| (&old.host, &old.remedy) == (&it.host, &it.remedy) && !it.is_past() || old == *it)
+        };
+        for news in all.iter().filter(is_new).filter(|_| self.rank == Rank(0)) {
+            match news.remedy {
+                Remedy::Moving | Remedy::MoveFailed => tracing::warn!("{news}"),
+                _ => tracing::info!("{news}"),
+            }
+            self.record(|| Line::SlowHost(Box::new(news.clone())));
         }
     }
 

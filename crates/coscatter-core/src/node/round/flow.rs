@@ -32,6 +32,11 @@ impl Flow {
         self.latest.working += time;
     }
 
+    /// All that has been noted so.
+    pub fn working(&self) -> Duration {
+        self.latest.working
+    }
+
     /// From `now` until the next note, the link takes no more until it has delivered, or it does.
     pub fn note_link(&mut self, now: Time, is_full: bool) {
         let was_full = std::mem::replace(&mut self.link_is_full, is_full);

@@ -52,7 +52,8 @@ impl Current {
     /// A rank that has all its letters votes. Rank 0 also waits until the survey has shown that all calls are alike.
     pub(super) fn vote_on_step(&mut self, parts: &mut Parts) {
         let is_whole = self.step().is_some_and(|it| it.intent().is_some() && !it.is_exchanging());
-        if is_whole && !self.has_voted() && (self.settings.rank != Rank(0) || self.survey == Survey::Over) {
+        let is_surveyed = self.survey == Survey::Over && self.held_for_move.is_none();
+        if is_whole && !self.has_voted() && (self.settings.rank != Rank(0) || is_surveyed) {
             self.meter.whole = Some(parts.mail.now);
             self.vote_yes(parts, None, 0);
         }

@@ -2,6 +2,7 @@
 
 mod choked;
 mod losses;
+mod slow;
 mod unleased;
 
 use super::*;

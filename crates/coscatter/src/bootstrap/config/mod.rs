@@ -74,6 +74,8 @@ pub struct Config {
     pub policy: Policy,
     /// `COSCATTER_LINKS`: what the links between hosts are taken to be. By default they are measured.
     pub links: Option<LinkSpeed>,
+    /// `COSCATTER_SLOW_HOSTS`: whether a spare replaces a slow host, as by default, or that is only reported.
+    pub replaces_slow_hosts: bool,
     /// `COSCATTER_BUDGET`: the memory that a rank may use beside its blocks. Default: 256 MiB.
     pub budget_bytes: u64,
     /// `COSCATTER_KEEP`: how many committed scatters stay readable. One fewer rounds may be open. Default: 4.
@@ -155,6 +157,7 @@ impl Default for Config {
             durability: Durability::default(),
             policy: Policy::default(),
             links: None,
+            replaces_slow_hosts: true,
             budget_bytes: 256 << 20,
             keep: 4,
             simd: None,
@@ -411,6 +414,7 @@ impl fmt::Debug for Config {
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("links", &self.links)
+            .field("replaces_slow_hosts", &self.replaces_slow_hosts)
             .field("budget_bytes", &self.budget_bytes)
             .field("keep", &self.keep)
             .field("simd", &self.simd)

@@ -41,6 +41,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
     ("COSCATTER_LINKS", |config, text| choice(text, LINKS).map(|links| config.links = links)),
     ("COSCATTER_THREADS", |config, text| number(text).map(|count| config.threads = Some(count))),
+    ("COSCATTER_SLOW_HOSTS", |config, text| {
+        choice(text, &[("replace", true), ("report", false)]).map(|it| config.replaces_slow_hosts = it)
+    }),
     ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
     ("COSCATTER_RESIZE", |config, text| {

@@ -158,6 +158,7 @@ fn set_going(config: &Config, settings: Settings, joining: &Joining, parts: Part
             node.set_names_store(is_stored && names_store);
             node.set_links(links);
             *node.crew() = crew;
+            node.set_obstacle(observer.obstacle);
             if may_resize {
                 node.allow_resize();
             }
