@@ -285,6 +285,11 @@ impl Accumulators {
         spares.tables.push(table);
     }
 
+    /// A table of so many `slots` has been freed by its user.
+    pub fn forget(&mut self, slots: usize, usage: Use) {
+        self.used_slots[usage as usize] -= slots;
+    }
+
     /// A table for [holding](Use::for_holding) begins to wait.
     pub fn park(&mut self, context: &Context, table: &Accumulator) {
         self.used_slots[Use::for_holding(context) as usize] -= table.slots();

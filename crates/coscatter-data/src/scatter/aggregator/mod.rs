@@ -66,7 +66,7 @@ impl Aggregator {
         tools: (&mut Outbox, &Inboxes, &mut Accumulators),
     ) -> Result<(), ExchangeError> {
         self.runs
-            .send(context, tools, (&mut self.encoder, &mut self.held))
+            .send(context, tools, (&mut self.encoder, &mut self.held, self.room_bytes))
             .inspect_err(|_| self.has_failed = true)
     }
 

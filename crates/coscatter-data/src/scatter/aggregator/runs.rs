@@ -1,6 +1,7 @@
 //! Buckets that a rank with several threads merges and encodes side by side. Their records then join the outbox in their order.
 //!
-//! A bucket whose sums are [held](super::held) brings its own table, and is only added to.
+//! A bucket whose sums are [held](super::held) brings its own table, and is only added to. That stays only if the room has as much as it
+//! has grown by. If not, its job frees it, since all the tables of a fork may grow at once.
 //!
 //! Invariant: they are sent before any other bucket is begun, and before the aggregator's quantum ends.
 
@@ -16,6 +17,8 @@ use crate::flow::outbox::Outbox;
 use crate::flow::slim::Slim;
 use crate::flow::threads::Scratch;
 use coscatter_os::Shared;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What a sorter takes for each entry that it may have.
 const SORTED_BYTES: usize = 48;
@@ -113,13 +116,14 @@ impl Runs {
         &mut self,
         context: &Context,
         (outbox, inboxes, accumulators): (&mut Outbox, &Inboxes, &mut Accumulators),
-        (encoder, held): (&mut Encoder, &mut Held),
+        (encoder, held, room_bytes): (&mut Encoder, &mut Held, usize),
     ) -> Result<(), ExchangeError> {
         if self.buckets.is_empty() {
             return Ok(());
         }
         let (slots, most) = (context.routes.tiling.slots(), record::most_encoded(outbox, false));
         let others = threads(context).min(self.buckets.len()).min(context.threads_for(self.effort)) - 1;
+        let free_bytes = &AtomicUsize::new(room_bytes.saturating_sub(held.bytes() + self.table_bytes));
         (self.entries, self.effort, self.table_bytes) = (0, 0, 0);
         self.sorters.resize_with(self.sorters.len().max(others), || Sorter::new(slots));
         let (mut table, (sorter, run)) =
@@ -134,16 +138,21 @@ impl Runs {
         context.crew.each(&mut hands, |(sorter, tables)| {
             while let Some(bucket) = queue.next() {
                 let Bucket { job: Job { table: own, is_held, .. }, loans, .. } = bucket;
+                let before = own.as_ref().map_or(0, Accumulator::bytes);
                 let mut encode = |table: &mut _, run: &mut _| match own {
-                    Some(own) => {
-                        encode((context, inbox, most), loans, (Way::Own { stays: *is_held }, own, run))
-                    }
+                    Some(own) => encode(
+                        (context, inbox, most),
+                        loans,
+                        (Way::Own { free_bytes: is_held.then_some(free_bytes) }, own, run),
+                    ),
                     None => encode((context, inbox, most), loans, (Way::Lent(sorter), table, run)),
                 };
                 bucket.records = match tables {
                     Tables::First(table, run) => encode(table, run),
                     Tables::Slim(slim) => slim.with(context, encode),
                 };
+                let stays = bucket.records.as_ref().is_ok_and(Vec::is_empty);
+                bucket.job.table.take_if(|own| !stays && own.bytes() > before);
             }
         });
         for Bucket { job, records, .. } in std::mem::take(&mut self.buckets) {
@@ -153,6 +162,7 @@ impl Runs {
                     held.put(job.from.1, Sums { table, added: job.added }, context, accumulators)
                 }
                 Some(table) => accumulators.put(context, table, job.usage, false),
+                None if job.usage == Use::Holding => accumulators.forget(job.slots, job.usage),
                 None => {}
             }
             outbox.lap_end = context.lap(job.from.1.sweep).end;
@@ -173,9 +183,8 @@ enum Tables<'a> {
 
 /// Whose table a bucket is added to.
 enum Way<'a> {
-    Own {
-        stays: bool,
-    },
+    /// Its own. If that is to stay, it may grow by what is free.
+    Own { free_bytes: Option<&'a AtomicUsize> },
     /// Its thread's, or if it has few entries, that thread's sorter.
     Lent(&'a mut Sorter),
 }
@@ -199,7 +208,7 @@ fn encode(
         loans.get(nth + 1).inspect(|next| Accumulator::prefetch(inbox.entries(next)));
         inbox.entries(loan)
     });
-    let mut stays = match way {
+    let mut free_bytes = match way {
         Way::Lent(sorter) if entries <= record::most_sorted(table.slots()) => {
             pages.for_each(|page| sorter.add(page));
             if sorter.sort(std::iter::empty()) > 0 {
@@ -208,22 +217,25 @@ fn encode(
             empty(&mut |run| sorter.drain(most, run));
             return Ok(records);
         }
-        Way::Lent(_) => false,
-        Way::Own { stays } => {
+        Way::Lent(_) => None,
+        Way::Own { free_bytes } => {
             table.map_pages();
             table.warm_up(|_| entries);
-            stays
+            free_bytes
         }
     };
-    let mut most_bytes = Slim::most_table_bytes(context).max(table.bytes());
+    let before = table.bytes();
+    let mut most_bytes = Slim::most_table_bytes(context).max(before);
     for page in pages {
         table.add(page)?;
         if table.bytes() > most_bytes {
             empty(&mut |run| table.drain(most, run));
-            (stays, most_bytes) = (false, most_bytes.max(table.bytes()));
+            (free_bytes, most_bytes) = (None, most_bytes.max(table.bytes()));
         }
     }
-    if !stays {
+    let grown = table.bytes().saturating_sub(before);
+    if free_bytes.is_none_or(|it| it.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(grown)).is_err())
+    {
         empty(&mut |run| table.drain(most, run));
     }
     Ok(records)

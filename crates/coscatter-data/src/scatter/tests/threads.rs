@@ -6,7 +6,7 @@ use super::{USUAL, total};
 use crate::ExchangeError;
 use crate::combine::Element;
 use crate::workspace::Workspace;
-use coscatter_base::{BadInput, Cells, Durability, Input, Next, Stats, Writes, mix};
+use coscatter_base::{BadInput, Cells, Durability, Input, Next, Policy, Stats, Writes, mix};
 use coscatter_os::{Crew, Workers};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -107,6 +107,34 @@ fn a_host_still_holds_its_sums_from_lot_to_lot() {
             streamed > 4_000_000 && (binades > 0 || seed >= 4 || sent <= 2 * job.cells),
             "{sent} of {streamed} in {job:?}"
         );
+    }
+}
+
+#[test]
+fn held_sums_keep_to_their_room_though_later_terms_widen_them() {
+    for seed in [1, 3] {
+        let job = Job {
+            writes: |_| 700_000,
+            cells: 400_000,
+            link: Link::Slow,
+            policy: Policy::Dealt,
+            seed,
+            ..ROOMY
+        };
+        // Each cell then needs a digit more than a new table has.
+        let input = |rank| {
+            let Held(cells, values) = job.input(rank);
+            let large = [1e36, -1e36].into_iter().flat_map(|term| std::iter::repeat_n(term, cells.len()));
+            Box::new(Held(cells.repeat(3), values.iter().copied().chain(large).collect())) as _
+        };
+        let (mut running, mut fullest) = (Running::new(job, workspaces(job, &Arc::default()), input), 0);
+        let mut weigh = |running: &mut Running, _: &mut _| {
+            let aggregator = &running.members[running.turn.index()].exchange.routed.aggregator;
+            fullest = fullest.max((100 * aggregator.bytes()).checked_div(aggregator.room_bytes).unwrap_or(0));
+        };
+        running.settle(&mut weigh).unwrap();
+        running.finish();
+        assert!((80..=110).contains(&fullest), "{fullest}% in {job:?}");
     }
 }
 
