@@ -196,6 +196,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [check-of-changed-tests-after-resizing](check-of-changed-tests-after-resizing.md) | Did resizing, halos, the scan and the new throttle weaken any test or promise? |
 | [check-of-changed-tests-after-the-rotation](check-of-changed-tests-after-the-rotation.md) | Did the job's id, the rotation and steps weaken any test or promise? |
 | [check-of-tests-changed-for-paths](check-of-tests-changed-for-paths.md) | Did judging paths loosen any test or judge? |
+| [check-of-threads-and-changed-tests](check-of-threads-and-changed-tests.md) | Can threads give a wrong answer or pass the memory bound, and were tests loosened to make them steady? |
 | [check-of-the-rotation-and-steps](check-of-the-rotation-and-steps.md) | Do the new exchange, steps and ids keep their promises under faults, on real processes? |
 | [seeds-after-the-rules](seeds-after-the-rules.md) | Do the model check and 93,000 new seeds pass under the rules for worlds and stores? |
 | [build-times](build-times.md) | How is a release compiled, and which checks may run side by side? |
