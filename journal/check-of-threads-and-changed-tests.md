@@ -28,12 +28,12 @@ and then their negatives. One thread takes 104 MiB. `coscatter bench` cannot sho
 
 | what | result |
 |---|---|
-| 98 random jobs of `bench/throttled`, before the remedy: all 14 workloads, five operations, 1 to 12 hosts, 16 to 128 MiB, both kinds of link, 2 to 16 threads, also unequal | All right, and no round failed |
+| 98 random jobs of `bench/throttled`, before the remedy: all 14 workloads, five operations, 1 to 12 hosts, 16 to 128 MiB, both kinds of link, 2 to 16 threads asked for, also unequal; small budgets allow fewer | All right, and no round failed |
 | 50 more after it, with 96 to 256 MiB and up to 48 million writes | The same. The fullest rank of all 148 had 78% of its bound. |
 | Ten scatters of local and of even arrays whose later terms have up to 2,000 binades, with 2 and 8 threads | Right totals, and at most 76% of the bound |
 | Chaos seeds 25000000 to 25000002 and 28000000 to 28000004, for 20 s each, with `COSCATTER_THREADS=3`; the last three after the remedy | All promises kept |
 
-The chaos runs show little. Their budget of 9 MiB allows two threads, and leaves the second some 50 kB for each kind of scratch. So faults on real processes have not met most of the threaded stages.
+The chaos runs show little. Their budgets of 9 and 15 MiB allow two threads, and leave the second some 50 kB for each kind of scratch. So faults on real processes have not met most of the threaded stages.
 
 | planted bug | tests of `scatter/tests/threads.rs` that fail |
 |---|---|
