@@ -5,20 +5,14 @@ use coscatter_data::combine::{Accumulator, Element, Entry, Run};
 use coscatter_os::cpu::Simd;
 use proptest::prelude::*;
 use proptest::sample::select;
-use proptest::test_runner::RngSeed;
 use std::sync::{Mutex, PoisonError};
 
 pub const TYPES: [Type; 6] = [Type::F32, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64];
 /// Those that take one value at a time.
 pub const OPS: [Op; 6] = [Op::Sum, Op::Max, Op::Min, Op::Or, Op::And, Op::Xor];
 
-/// The same cases on every run, unless `PROPTEST_RNG_SEED` asks for others.
 pub fn config(cases: u32) -> ProptestConfig {
-    let mut config = ProptestConfig { cases, failure_persistence: None, ..ProptestConfig::default() };
-    if config.rng_seed == RngSeed::Random {
-        config.rng_seed = RngSeed::Fixed(1);
-    }
-    config
+    ProptestConfig { cases, failure_persistence: None, ..ProptestConfig::default() }
 }
 
 pub fn entries(writes: &[(u32, u64)]) -> Vec<Entry> {

@@ -5,7 +5,6 @@ use crate::store::export::Export;
 use coscatter_base::codec::decode;
 use coscatter_core::Label;
 use proptest::sample::Index;
-use proptest::test_runner::RngSeed;
 
 fn sorted_entries(folder: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::from_iter(fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path()));
@@ -39,14 +38,8 @@ fn tag_of(file: &[u8]) -> Option<u64> {
     Some(decode::<Label>(decoded(file)?.1.first()?).ok()?.spec.tag)
 }
 
-fn config() -> ProptestConfig {
-    let config = ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(300) };
-    let is_random = config.rng_seed == RngSeed::Random;
-    ProptestConfig { rng_seed: if is_random { RngSeed::Fixed(1) } else { config.rng_seed }, ..config }
-}
-
 proptest! {
-    #![proptest_config(config())]
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(300) })]
 
     #[test]
     fn no_change_to_a_store_of_any_format_causes_a_panic(
