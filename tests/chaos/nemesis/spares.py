@@ -246,15 +246,29 @@ class Cluster:
         self.await_commit()
         self.wait(lambda: all("has met" in it.said() for it in self.spares()), "a spare did not find the job")
         host = self.dice.choice([0, self.dice.randrange(self.count)])
-        victim, other = map(self.launcher_of, [host, (host + self.dice.randrange(1, self.count)) % self.count])
+        victim, other = map(
+            self.launcher_of, [host, (host + self.dice.randrange(1, self.count)) % self.count]
+        )
         ranks, begin = self.ranks_of([host]), time.time()
         with contextlib.ExitStack() as ailments:
             ailments.callback(strike(victim))
-            self.wait(lambda: len(self.starts_since(begin)) >= len(ranks), f"host {host} was not replaced", CONVICTION)
+            self.wait(
+                lambda: len(self.starts_since(begin)) >= len(ranks),
+                f"host {host} was not replaced",
+                CONVICTION,
+            )
             ailments.callback(strike(other))
-            self.wait(lambda: "last resort" in victim.said(), f"host {host} did not become a spare", CONVICTION)
+            self.wait(
+                lambda: "last resort" in victim.said(), f"host {host} did not become a spare", CONVICTION
+            )
         starts = self.starts_since(begin)
-        fault = {"kind": "replace", "with spares": kind, "ranks": ranks, "disks": "empty", "is rehearsed": True}
+        fault = {
+            "kind": "replace",
+            "with spares": kind,
+            "ranks": ranks,
+            "disks": "empty",
+            "is rehearsed": True,
+        }
         self.log(fault | {"begin": begin, "asked": begin, "healing": min(starts), "end": time.time()})
         self.await_commit()
         victim.signal(signal.SIGKILL)
