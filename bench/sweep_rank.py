@@ -58,7 +58,9 @@ def scatter(world: coscatter.World, call: str, load: dict[str, int], cells: Arra
     layout = coscatter.Layout.blocks(load["cells"], world.size, load["components"])
     shape = (len(cells), layout.components) if layout.components > 1 else (len(cells),)
     rng = np.random.default_rng([1, world.rank])
-    values = np.ldexp(1 + rng.random(shape), rng.integers(0, load["binades"], shape, np.int32) - 1000)
+    # Centred on 1: near the least double, sums have subnormal parts, which the processor adds slowly.
+    exponents = rng.integers(0, load["binades"], shape, np.int32) - load["binades"] // 2
+    values = np.ldexp(1 + rng.random(shape), exponents)
     out = np.ones((len(layout.block(world.rank)), *shape[1:])) if load["has_out"] else None
     pattern = world.pattern(layout, cells) if call == "pattern" else None
     calls: dict[str, Callable[[], Any]] = {

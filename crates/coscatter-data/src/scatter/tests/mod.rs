@@ -192,6 +192,16 @@ fn a_cell_crosses_a_slow_link_once_however_wide_its_sum_is() {
 }
 
 #[test]
+fn a_few_repeats_are_combined_at_their_source_only_if_their_sums_are_short() {
+    // Six entries for each cell, either way.
+    let job = Job { cells: 6000, budget_bytes: 64 << 20, policy: coscatter_base::Policy::Dealt, ..USUAL };
+    let [narrow, wide] =
+        [Job { writes: |_| 36_000, ..job }, Job { writes: |_| 12_000, binades: 1000, ..job }]
+            .map(|job| total(&job.run(), |it| it.entries_combined) / u64::from(job.ranks));
+    assert!(narrow < 18_000 && wide > 35_000, "{narrow} and {wide} entries");
+}
+
+#[test]
 fn a_source_combines_its_hot_cells_however_wide_their_sums_are_and_however_many() {
     // One cell; cells all over one tile; and some of those among cold cells.
     let aims: [fn(u64, u64) -> u64; 3] = [
