@@ -17,6 +17,8 @@
 | "rank 0 does not answer" in the sums of any sizes | four rounds had one limit for hangs | the test | 9 of 24, at 6 ranks a core | a limit for each |
 | PMIx misses its folder in a repeated MPI story | pretend clusters have the same host names and process ids, and shared `/tmp` | the test | 2 of 24 | 0 of 40 |
 | the least budget is over its memory bound | the library's code had grown | the bound | -235 to +17 KiB | 2 MiB lower |
+| a pattern's second round sends 233 bytes of plan, not under 200 | a report now carries the pace of a round that was slow | the test | 31 of 31 under load | 260 are allowed |
+| chaos seeds 12000001 and 14000000 miss promises 9 and F2, by 1 s and 0.16 s | not traced; both at one moment, at a load of 135 | open | 1 of 3 runs | 0 of 13 reruns, unchanged |
 
 ## A limit that falls during a join
 

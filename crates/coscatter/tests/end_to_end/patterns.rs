@@ -103,7 +103,8 @@ fn the_second_round_of_a_pattern_sends_no_sample_and_no_plan_and_its_size_is_as_
         plan_bytes
     });
     // What is left says who called what, and how soon the host finished the round before.
-    assert!(plan_bytes[1..].iter().all(|&[first, second]| first > 600 && second < 200), "{plan_bytes:?}");
+    // If that was slow, its pace takes 45 bytes more, and stalls 5 for each host.
+    assert!(plan_bytes[1..].iter().all(|&[first, second]| first > 600 && second < 260), "{plan_bytes:?}");
 }
 
 #[test]
