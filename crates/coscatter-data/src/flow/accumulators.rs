@@ -121,6 +121,8 @@ impl Accumulators {
         let (job_config, layout) = (&context.settings.job_config, context.routes.tiling.layout());
         let room =
             job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
+        // A rank has fewer threads once its host has more ranks, and its pool then has their memory.
+        self.slims.truncate(context.crew.threads() - 1);
         // A failed round does not return the tables that it was using.
         (self.round, self.used_slots, self.parked_bytes, self.has_grown) = (self.round + 1, [0; _], 0, false);
         let bytes = room.saturating_add(job_config.spare_bytes() as u64);

@@ -252,7 +252,7 @@ impl Source {
                 (page_entries, values),
                 (claims[part as usize].clone(), context.neighbours().len()),
             ),
-            cutters: std::mem::take(cutters),
+            cutters: cutters.drain(..).take(context.crew.threads()).collect(),
             lender: Lender::new(context),
             lot: None,
             rest: None,
