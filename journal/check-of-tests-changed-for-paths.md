@@ -34,3 +34,5 @@ This was done by reading alone. The proposed assertions have not been run.
 | No repairs once loss has ended | **It fails in three seeds of eight**, 10 s later. Not traced; a test is expected to fail. |
 | 1.5 s of stalls before each change of way | Not asserted. The eight seeds keep their easier workload. |
 | Blame | **Confirmed** in the channel: three quick echoes and then round trips of 1 s fail an exam. A test is expected to fail. Forgetting the quickest would also pass hosts that lose half of their packets. |
+
+The last four rows have since been [settled](paths.md#loss-on-all-paths-and-a-queue-in-an-exam).

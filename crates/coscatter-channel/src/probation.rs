@@ -8,6 +8,7 @@
 //!
 //! Invariant: no other frame puts off the time at which a peer on probation counts as silent.
 
+use super::race::SPELL;
 use coscatter_base::Time;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const BETWEEN_TRIALS: Duration = Duration::from_millis(650);
 const MOST_TRIALS: u32 = 16;
 /// It allows so many of the quickest round trip too.
 const SLACK: u32 = 4;
+/// So long a [`Run`] shows a queue, and earlier echoes no longer count.
+const QUEUED_ECHOES: u32 = 8;
 
 /// What has to arrive.
 #[derive(Clone, Copy)]
@@ -45,17 +48,31 @@ struct Score {
     last_at: Time,
 }
 
+/// Echoes that have come one by one, as through a queue. After a back-off, all that it has held up come together.
+#[derive(Clone, Copy)]
+struct Run {
+    count: u32,
+    counted_at: Time,
+    /// Of their round trips.
+    least: Duration,
+    most: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Probation {
     debts: [Option<Debt>; 3],
     score: Option<Score>,
-    /// The least round trip of any echo since it began.
+    /// The least round trip of any echo since it began, or since a queue has shown.
     quickest: Option<Duration>,
+    /// The latest echoes, since one last caught up with another.
+    run: Option<Run>,
 }
 
 impl Probation {
     pub fn begin(&mut self, owed: Owed, debt: Debt) {
-        self.quickest = self.quickest.filter(|_| self.began().is_some());
+        if self.began().is_none() {
+            (self.quickest, self.run) = (None, None);
+        }
         self.debts[owed as usize].get_or_insert(debt);
     }
 
@@ -63,8 +80,16 @@ impl Probation {
         self.debts[owed as usize] = None;
     }
 
-    pub fn note_echo(&mut self, round_trip: Duration) {
-        self.quickest = Some(self.quickest.map_or(round_trip, |it| it.min(round_trip)));
+    pub fn note_echo(&mut self, now: Time, round_trip: Duration) {
+        self.run.take_if(|run| round_trip + SPELL <= run.most);
+        let first = Run { count: 1, counted_at: now, least: round_trip, most: round_trip };
+        let run = self.run.get_or_insert(first);
+        (run.least, run.most) = (run.least.min(round_trip), run.most.max(round_trip));
+        if now >= run.counted_at + SPELL {
+            (run.count, run.counted_at) = (run.count + 1, now);
+        }
+        let queued = self.run.take_if(|run| run.count >= QUEUED_ECHOES).map(|run| run.least);
+        self.quickest = queued.or(Some(self.quickest.map_or(round_trip, |it| it.min(round_trip))));
     }
 
     /// A trial of so many `bytes` is back. True if the next should follow it at once.

@@ -3,6 +3,7 @@
 //! A cut, TCP's back-off, a black hole and a starved relay all look alike: the way delivers nothing. So the cause is not asked for.
 //! A way that has kept us waiting for long enough, at once or in *spells*, is raced. Another wins if it brings back a probe and
 //! then a trial: while the present one still delivers nothing, or promptly if that one is *lossy*.
+//! Where all ways lose packets a detour loses more. So while loss could explain the wait, a rival must bring back many trials in a row promptly.
 //!
 //! The way back is damped, as flapping routes are (RFC 2439): each time that the usual way is left again, it must answer more probes in a row promptly.
 
@@ -21,6 +22,16 @@ const PROMPT_ECHOES: [u32; 3] = [0, 6, 16];
 /// Departures are forgotten once the usual way has been kept for so long.
 const FORGIVEN: Duration = Duration::from_secs(30);
 
+/// A rival that has passed a trial, and gets short ones, each once the last is back.
+#[derive(Clone, Copy)]
+struct Challenger {
+    way: Way,
+    echoes: u32,
+    /// When the last one was sent, and the least round trip.
+    sent_at: Time,
+    least: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Race {
     /// A leaky bucket of the present way's spells: when it was last filled, and how far.
@@ -29,6 +40,9 @@ pub(super) struct Race {
     least: Duration,
     /// Many other ways lag too.
     pub is_excused: bool,
+    /// Some way of this rank has lately had a spell, so a long stall may be TCP's back-off.
+    pub has_seen_loss: bool,
+    challenger: Option<Challenger>,
     /// When another way first answered in this stall.
     rivalled_at: Option<Time>,
     /// The ways that are to get a trial, and when.
@@ -61,6 +75,33 @@ impl Race {
         }
     }
 
+    /// Whether the present way has had a spell since then.
+    pub fn has_lagged_since(&self, then: Time) -> bool {
+        self.lag.0 > then
+    }
+
+    /// A trial by the rival `way` is back. True once that has been as prompt as the usual way must ever be to come back.
+    pub fn challenge(&mut self, now: Time, way: Way, sent_at: Time) -> bool {
+        self.challenger.take_if(|it| now >= it.sent_at + it.least + SPELL);
+        let round_trip = now.saturating_sub(sent_at);
+        let it = self.challenger.get_or_insert(Challenger { way, echoes: 0, sent_at, least: round_trip });
+        if (it.way, it.sent_at) != (way, sent_at) {
+            return false;
+        }
+        (it.echoes, it.sent_at, it.least) = (it.echoes + 1, now, it.least.min(round_trip));
+        let has_won = it.echoes > PROMPT_ECHOES[2];
+        if !has_won {
+            self.rivals.truncate(MOST_RIVALS - 1);
+            self.enter(way, now);
+        }
+        has_won
+    }
+
+    /// Whether the trial that `way` gets now follows one that it has passed, and so is short.
+    pub fn is_challenger(&self, now: Time, way: Way) -> bool {
+        self.challenger.is_some_and(|it| (it.way, it.sent_at) == (way, now))
+    }
+
     /// `way` has answered, and is to get a trial by `at`.
     pub fn enter(&mut self, way: Way, at: Time) {
         if self.rivals.len() < MOST_RIVALS && !self.rivals.contains(&way) {
@@ -74,18 +115,24 @@ impl Race {
         now.saturating_sub(*self.rivalled_at.get_or_insert(now))
     }
 
+    /// Whether they have been for so long.
+    pub fn is_rivalled(&self, now: Time, time: Duration) -> bool {
+        now >= self.rivalled_at.unwrap_or(now) + time
+    }
+
     pub fn take_rivals(&mut self, now: Time) -> Vec<Way> {
         self.trial_at.take_if(|at| *at <= now).map_or(Vec::new(), |_| std::mem::take(&mut self.rivals))
     }
 
     /// Another way has been taken.
     pub fn begin_anew(&mut self) {
-        *self = Race { is_excused: self.is_excused, ..Race::default() };
+        *self = Race { is_excused: self.is_excused, has_seen_loss: self.has_seen_loss, ..Race::default() };
     }
 
     /// The present way has delivered.
     pub fn call_off(&mut self) {
-        *self = Race { lag: self.lag, least: self.least, is_excused: self.is_excused, ..Race::default() };
+        let Race { lag, least, is_excused, has_seen_loss, .. } = *self;
+        *self = Race { lag, least, is_excused, has_seen_loss, ..Race::default() };
     }
 }
 

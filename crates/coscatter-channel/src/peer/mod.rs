@@ -125,6 +125,8 @@ pub(super) struct Peer {
     /// The pivot of the last frame that it sent by a detour, which may be the only one that reaches both.
     pub lead: Option<Rank>,
     rewinds: u32,
+    /// When an echo last showed that frames were lost.
+    lost_at: Option<Time>,
 }
 
 impl Peer {
@@ -154,6 +156,7 @@ impl Peer {
             searches: 0,
             lead: None,
             rewinds: 0,
+            lost_at: None,
         }
     }
 

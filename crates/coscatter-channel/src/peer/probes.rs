@@ -35,6 +35,15 @@ enum Purpose {
     Trial,
 }
 
+/// What is known of a way that is being raced.
+#[derive(Clone, Copy)]
+enum Failing {
+    /// Any way that passes a trial is better.
+    Surely,
+    /// It may only be losing packets, as perhaps all ways do. A rival must show that it loses fewer.
+    Perhaps,
+}
+
 /// An echo that has come.
 pub(crate) struct Echo {
     pub way: Way,
@@ -101,7 +110,8 @@ impl Peer {
     /// The marks and the length of a trial of `way`.
     pub fn trial(&mut self, now: Time, way: Way, packet_bytes: usize) -> (Marks, usize) {
         self.tried_at = now;
-        (Marks { purpose: Purpose::Trial, ..self.marks(now) }, self.trial_bytes(way, packet_bytes))
+        let bytes = if self.race.is_challenger(now, way) { 0 } else { self.trial_bytes(way, packet_bytes) };
+        (Marks { purpose: Purpose::Trial, ..self.marks(now) }, bytes)
     }
 
     fn trial_bytes(&self, way: Way, packet_bytes: usize) -> usize {
@@ -143,6 +153,16 @@ impl Peer {
             || self.probation.stalled_since().is_some_and(|since| now >= since + timeouts.detour)
     }
 
+    /// A rank that has seen no loss takes any stall for a cut. Another first gives TCP the time for a back-off.
+    fn failing(&self, now: Time, timeouts: &Timeouts) -> Failing {
+        let back_off = if self.race.has_seen_loss { 2 * timeouts.detour } else { Duration::ZERO };
+        let is_cut =
+            self.quiet_for(now) >= timeouts.detour + back_off && self.race.is_rivalled(now, back_off);
+        // A back-off only delays frames.
+        let drops_frames = self.lost_at.is_some_and(|at| now < at + timeouts.silence);
+        if is_cut || drops_frames || self.way != Way::Usual { Failing::Surely } else { Failing::Perhaps }
+    }
+
     /// Since when the present way has delivered nothing that counts.
     fn stalled_since(&self) -> Option<Time> {
         self.quiet_since.into_iter().chain(self.probation.stalled_since()).min()
@@ -171,10 +191,11 @@ impl Peer {
         // The echo of a search in an earlier stall has no part in this one.
         let is_racing = (self.wants_detour(now, timeouts) && Some(marks.sent_at) >= self.stalled_since())
             || (self.is_lossy(now, timeouts) && now < marks.sent_at + SPELL + echo.usual);
+        let failing = is_racing.then(|| self.failing(now, timeouts));
         // After a rewind, an older probe no longer travels behind everything. A trial sets off before one.
         let shows_losses = is_present && !is_trial && marks.rewinds == self.rewinds;
         if is_trial {
-            self.probation.note_echo(now.saturating_sub(marks.sent_at));
+            self.probation.note_echo(now, now.saturating_sub(marks.sent_at));
             // If many ways lag, slow trials say nothing of this peer.
             let within = if self.race.is_excused { Duration::ZERO } else { timeouts.silence };
             if self.probation.pass(now, marks.sent_at, echo.bytes, within) {
@@ -184,12 +205,12 @@ impl Peer {
             if behind != [false; 2] && (shows_losses || (is_racing && !is_present)) {
                 self.put_on_probation(now, Owed::Ours, self.long_bytes(packet_bytes), timeouts);
             }
-            self.probation.note_echo(now.saturating_sub(marks.sent_at));
+            self.probation.note_echo(now, now.saturating_sub(marks.sent_at));
         }
         let rewind = if shows_losses {
+            self.lost_at = if behind == [false; 2] { self.lost_at } else { Some(now) };
             behind
-        } else if !is_present && (self.is_barred() || self.wins(now, echo, is_racing, packet_bytes, timeouts))
-        {
+        } else if !is_present && (self.is_barred() || self.wins(now, echo, failing, packet_bytes, timeouts)) {
             if *way == Way::Usual {
                 self.comeback.note_return(now);
             }
@@ -216,7 +237,7 @@ impl Peer {
         &mut self,
         now: Time,
         echo: &Echo,
-        is_racing: bool,
+        failing: Option<Failing>,
         packet_bytes: usize,
         timeouts: &Timeouts,
     ) -> bool {
@@ -231,11 +252,17 @@ impl Peer {
                 Standing::Waiting => {}
             }
         }
-        if !is_racing {
-            return false;
-        }
+        let Some(failing) = failing else { return false };
         // A slow echo has passed a full link, which sending everything again would only fill further.
-        let has_won = self.race.rivalled_for(now) >= round_trip.saturating_mul(2) && is_trial;
+        let has_won = self.race.rivalled_for(now) >= round_trip.saturating_mul(2)
+            && is_trial
+            && match failing {
+                Failing::Surely => true,
+                // A straight link avoids a relay, but has the same path.
+                Failing::Perhaps => {
+                    echo.way.is_detour() && self.race.challenge(now, echo.way, echo.marks.sent_at)
+                }
+            };
         if has_won && self.way == Way::Usual && !self.race.is_excused {
             self.comeback.note_defeat(now, round_trip, self.race.is_lagging(now));
         } else if !is_trial {

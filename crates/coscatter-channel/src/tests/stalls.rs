@@ -103,11 +103,19 @@ fn an_exam_is_passed_on_any_steady_way_and_failed_on_one_that_mostly_backs_off()
     );
 }
 
-/// An exam allows for its quickest round trip, however long ago that was.
 #[test]
-#[should_panic(expected = "a full link has failed")]
-fn known_issue_a_link_whose_queue_fills_during_an_exam_fails_it() {
-    assert!(!fails_exam(&[&[0; 3][..], &[1000; 500]].concat()), "a full link has failed");
+fn a_link_whose_queue_fills_during_an_exam_passes_it() {
+    let mut failed = Vec::new();
+    for quick in 1..16 {
+        // At once, or by so much more for each frame.
+        for (full, step) in [700, 1000, 2000, 3000].into_iter().flat_map(|it| [(it, it), (it, 300), (it, 50)])
+        {
+            let filling = (1..500).map(|frame| full.min(frame * step));
+            let delays = Vec::from_iter(std::iter::repeat_n(0, quick).chain(filling));
+            failed.extend(fails_exam(&delays).then_some((quick, full, step)));
+        }
+    }
+    assert_eq!(failed, []);
 }
 
 /// Rank 0 reaches rank 3 through rank 1, and the usual way back is through rank 2. A reader nudges its holder after 500 ms.

@@ -1,4 +1,4 @@
-//! Under load, connections and processes stall for seconds with no fault. Only a stall of over 1.5 s may be gone round.
+//! Under load, connections and processes stall for seconds with no fault. A way may be left only for one that does better.
 
 use crate::scenarios::*;
 
@@ -27,6 +27,18 @@ fn lossy(seed: u64) -> Trial {
     let mut trial = loaded(seed, 100_000);
     trial.job.net.loss = Some(6);
     trial
+}
+
+#[test]
+fn a_step_whose_connections_back_off_for_seconds_has_no_resends_or_detours() {
+    let counts: [_; 8] = std::array::from_fn(|seed| repairs(lossy(seed as u64), |_| {}));
+    assert_eq!(counts, [[0; 2]; 8]);
+}
+
+#[test]
+fn steps_of_other_seeds_whose_connections_back_off_have_no_resends_or_detours() {
+    let repaired = Vec::from_iter((8..108).filter(|&seed| repairs(lossy(seed), |_| {}) != [0; 2]));
+    assert_eq!(repaired, [0; 0]);
 }
 
 #[test]
@@ -68,15 +80,22 @@ fn a_step_in_which_a_relay_is_starved_for_3_s_commits_and_leaves_no_resends_or_d
 }
 
 #[test]
-#[should_panic(expected = "repairs with no loss")]
-fn known_issue_a_step_soon_after_heavy_loss_has_resends_and_detours() {
+fn a_step_soon_after_heavy_loss_has_no_resends_or_detours() {
     let counts: [_; 8] = std::array::from_fn(|seed| {
         let mut trial = lossy(seed as u64);
         trial.step().unwrap();
         trial.job.net.loss = None;
-        repairs_of_a_later_step(trial)
+        trial.pass_time(ms(10_000)).unwrap();
+        // A round's statistics would count those 10 s too, in which ways come back.
+        let so_far = |trial: &Trial| {
+            let all = trial.job.processes.iter().flat_map(|it| &it.node).map(|it| it.traffic());
+            all.fold([0; 2], |[resends, detours], it| [resends + it.resends, detours + it.detours])
+        };
+        let before = so_far(&trial);
+        trial.step().unwrap();
+        [0, 1].map(|kind| so_far(&trial)[kind] - before[kind])
     });
-    assert_eq!(counts, [[0; 2]; 8], "repairs with no loss");
+    assert_eq!(counts, [[0; 2]; 8]);
 }
 
 /// Ways have had a timeout in which to come back.
@@ -100,7 +119,7 @@ fn a_cut_among_such_stalls_is_still_gone_round() {
     assert!(resends > 0 && detours > 0);
 }
 
-/// A detour loses more packets there than the usual way, so it must not be kept. With no detours, the mean is 21.4 s.
+/// Searches and trials cost something even if no way is left. Without them, the mean is about 22 s.
 #[test]
 fn steps_whose_connections_all_back_off_for_seconds_commit_in_little_more_time_than_without_detours() {
     let mean = (0..108).map(|seed| lossy(seed).step().unwrap().time).sum::<Duration>() / 108;
