@@ -45,6 +45,7 @@ That test first asserted the bars, and missed them as shown. It now allows 20 st
 
 - **A slow host's entries flow for long.** In a round of a few turns it sends and takes in all in one, and was left out as unmeasured. The whole round's length now decides that.
 - **A lease that is gone has failed.** One lapsed before its spare had started anything, and the host had to cost a move again. Rank 0 now asks on, unless the program or a deputy has failed.
+- **Only the program calls `last_committed`.** The join did too, for its warning, so every program counted as one that resumes. Only a test with real processes could show that.
 - **A slow link is full.** While a whole round fits the sockets it is so for a quarter of the time, and the move came after 11 steps. The test's sockets now hold 16 KiB.
 
 ## What is left

@@ -170,7 +170,8 @@ impl World {
             _reservation: reservation,
             stored_layouts: Mutex::default(),
         };
-        if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
+        // Not by `last_committed`, which would show that the program resumes.
+        if let Some(Commit { round, tag, .. }) = world.kept().pop().filter(|_| config.rank == 0) {
             tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", world.job);
         }
         Ok(world)

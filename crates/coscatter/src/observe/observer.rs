@@ -112,6 +112,8 @@ impl Observer {
             self.for_launcher.iter().for_each(Entry::note_went_on);
         }
         match notice {
+            // A recording begins with its place. Rank 0 tells the news again in an epoch's first round.
+            Notice::SlowHosts(_) if self.host.is_empty() => {}
             Notice::SlowHosts(all) => self.note_slow_hosts(all),
             Notice::Roster(roster) => {
                 self.host.clone_from(&roster.member_infos()[self.rank.index()].host.name);
