@@ -74,6 +74,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [gateways-and-laps](gateways-and-laps.md) | How does a long round on many hosts take few connections and messages, and why is there still credit? |
 | [pairwise-schedule](pairwise-schedule.md) | Where do links stand idle, and does a schedule without credit do better? |
 | [rotation](rotation.md) | How do many hosts trade long messages without keeping step, and what do slow and fast links share? |
+| [threads](threads.md) | How does a rank use several cores, and what does each further one gain? |
 | [two-partitions](two-partitions.md) | How is a write partitioned on fast links when the tiles outnumber the cache, and what stands between that and the roofline? |
 | [long-inputs](long-inputs.md) | How does a cell cross the link once when the input is many times the budget? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |

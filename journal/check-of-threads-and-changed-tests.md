@@ -46,7 +46,7 @@ The chaos runs show little. Their budgets of 9 and 15 MiB allow two threads, and
 Reading found no fault in the workers' board, the pump, or the sealing and checking of frames. It found two small things, which were neither run nor changed:
 
 - Of several bad indices in a local input that is read in parts, a later one may be named. No document promises the first.
-- If a host gains ranks and so cuts a rank's threads, the pool grows while the further threads' slim tables stay, with up to 4 MiB each.
+- If a host gained ranks and so cut a rank's threads, the pool grew while the further threads' slim tables stayed. A round now drops those.
 
 ## The changed tests
 

@@ -25,7 +25,7 @@ With 32 ranks that is 42 stripes of 2 MB for an input of 20 MB. So 256 ranks tou
 On `2x32` the resident size went from 49 MB to 120 in that step, and then stayed at 132. The steps took 0.92, 0.51 and 0.41 s. In the second around the first, 138 of 318 samples of a profile lay under `MADV_POPULATE_WRITE`.
 Calm stocks alike: on `2x128` both grew from 51 MB to about 115.
 
-The cure is a bound on the stock that does not grow with the host's ranks, such as twice the input. That trades against fresh pages when a hot spot moves, and was not tried.
+**A round now stocks at most half of its input, or 8 MB.** The stock is the same in the end, but takes several rounds. On `2x32` the resident size grew by 20, 14, 11, 10, 7, 4 and 4 MB in the steps after the warm-up, where it had grown by 72 in the first. `8x32` was not timed again.
 
 ## Two hosts of 128
 

@@ -173,3 +173,60 @@ Even without credit or acknowledgements, seven pieces cost a third more packets,
 
 Our code takes 55 ns a write on real hosts and about 37 in the mirror, and only a profile at the real fan-out can say where the rest is.
 And one machine can't show what a step takes once [the starved hosts have been replaced](replacing-slow-hosts.md). We profile usual and slow hosts among 256, and then run 250 beside 6 spares.
+
+**Steps took 1.5 to 2.0 floors, and replacing hosts did not lower that: the starved ones were replaced, but others then lost their cores.** No cell was wrong, and equal steps of both jobs on 250 hosts gave the same digests.
+No rival ran on these machines, so the figures say nothing about a gain over the last tables. The ranks had one thread each.
+
+| floors | first step | later ones |
+|---|--:|---|
+| 256 hosts | 1.79 | 1.68, while six hosts were profiled |
+| 250 of another 256, with three starved to 40% of their cores, and six spares | 3.31 | 2.08. Then four hosts were replaced: 1.65, 1.50. Then a fifth: 1.74, 1.96, 1.92 |
+| the same 250 next, with none starved and none replaced | 1.85 | 2.02, 1.62 |
+
+The median of the five steps after the first moves is 1.74, and the mean of the last row's two is 1.82. That meets the bar of 1.05 times an undisturbed job, but the steps of either job differ by a quarter.
+Each move took about 13 s. The hosts were convicted within two steps, since the benchmark's own checks are rounds too.
+
+| seconds | 256: first step | second | 250, none starved: first | second | third | 250: the best after the moves |
+|---|--:|--:|--:|--:|--:|--:|
+| **the step** | **50.5** | **47.4** | **52.2** | **57.2** | **45.9** | **42.5** |
+| the limit | 28.3 | 28.3 | 28.3 | 28.3 | 28.3 | 28.3 |
+| *when half, 90% and all of the hosts had* | | | | | | |
+| the plan | 2.6, 2.6, 2.9 | 1.1, 1.2, 1.3 | 1.5, 1.5, 2.1 | 1.1, 1.1, 1.2 | 0.7, 0.8, 0.9 | |
+| sent their first entries | 3.1, 3.3, 7.8 | 1.4, 1.6, 4.0 | 1.9, 2.1, 5.3 | 1.2, 1.3, 2.3 | 0.9, 1.0, 3.3 | |
+| **sent their last** | 43, 46, 49 | 37, 40, 47 | 45, 47, 51 | 38, 39, 57 | 34, 36, 45 | 33, 35, 42 |
+| merged and stored all | 49, 49, 50 | 45, 46, 47 | 50, 51, 52 | 56, 57, 57 | 44, 45, 46 | |
+| *up to the 90%, hosts were* | | | | | | |
+| sending at 90% of the link or more | 30% | 33% | 36% | 31% | 39% | |
+| else computing, with their cores full | 26% | 19% | 16% | 12% | 16% | |
+| else on disk | 0 | 0 | 0 | 0 | 0 | |
+| else waiting for partners | 40% | 43% | 43% | 54% | 42% | |
+| *core-seconds: the median host; the last to send* | | | | | | |
+| our code | | | 17.1; 24.9 | 17.5; 25.2 | 17.7; 35.6 | 18.0; 19.1 |
+| the kernel, for us | | | 7.8; 14.0 | 4.6; 8.9 | 4.3; 7.7 | 4.5; 5.5 |
+| the tunnel and other programs; on 256, all three | 50.9; 78.6 | 44.7; 65.7 | 21.7; 20.4 | 21.5; 13.1 | 20.6; 24.7 | 20.6; 10.9 |
+| stolen | 8.5; 16.5 | 7.2; 19.1 | 4.5; **41.7** | 4.8; **62.3** | 5.2; 21.0 | 5.7; **44.3** |
+| idle | 40.3; 5.4 | 41.3; 9.9 | 52.6; 3.5 | 65.2; 4.0 | 43.2; 3.1 | 35.6; 5.1 |
+
+A host sent 32 packets a MB throughout. The columns for 256 leave out the six profiled hosts.
+
+**Why the last were last:** each was a slower machine, and hardly idle. Eight of the 250 were among the last three in some step with a third or more of their cores stolen, or with our code at half speed. Which were worst changed from step to step.
+One host set the last three steps of the starved job. It had 42 to 59 core-seconds stolen in each, was due only after the last, and one spare was left for three such hosts.
+So more spares would help only as far as a machine stays slow for minutes. In the starved job's first step, before any weight, every host sent its last entries after 91 s: all waited for the starved receivers.
+
+The median host has sent all after 1.15 to 1.35 floors. Its link carries about 55 of its 62 MB/s, and half of that in the first 4 s, while its cores are full with the scan and the first two passes.
+
+### Where a usual host's time goes now
+
+The mean of two hosts in the second step on 256, with 21.2 s in user code and 5.8 in the kernel under the profiler. They were of family 25 or 26, with AVX-512.
+
+| | core-seconds | ns a write |
+|---|--:|--:|
+| storing entries into their pages | 3.9 | 12.3 |
+| reading the input five times, and locating | 2.9 | 9.0 |
+| sorting, encoding and decoding | about 3 | 9 |
+| copies, and checksums | 2.2 | 7.0 |
+| adding | 1.7 | 5.4 |
+| all else, with no function over 0.27 | about 7 | 23 |
+
+[Fetching the pages' lines ahead](straight-to-pages.md#on-two-cores-of-a-real-host) gained nothing. **What stands in the way of 1.15** is that a host needs 43 core-seconds, half of them for these machines' tunnel, and the worst of 250 gets about one core.
+To match the limit it would have to need 28. Halving our own code would leave 34. Work would have to leave a slow host within the step, and its own writes cannot.

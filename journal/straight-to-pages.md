@@ -136,3 +136,19 @@ All share the source and the exchange for which [other designs](scan-and-stream.
 
 A grid's cells are numbered in a loop that calls nothing, until one needs wrapping or a search. In the `numbering_speed` example, on the busy machine, that took two dimensions from 3.3 ns a cell to 2.2, and three from 3.6 to 2.6.
 Wrapped indices and uneven bisections cost what they did. It was not timed through Python, and log-normal values were not looked at.
+
+## On two cores of a real host
+
+The store into a page is still the largest item of [a real step](rotation-on-real-machines.md#where-a-usual-hosts-time-goes-now). We guessed that each quantum begins with cold lines, since other stages and seven other ranks have had the cache.
+The slow mirror ran on ten machines of two cores and family 25, each with every row in another order. Its time varied by half between the machines, so the figure is the share of the samples.
+
+| | partitioning, % of all | fetching ahead of it |
+|---|--:|--:|
+| **as it is** | **16.3** | |
+| a quantum begins by fetching each partition's line | 13.9 | 2.6 |
+| and the line after that | 14.1 | 2.7 |
+| that, with quanta of four times the length | 14.1 | under 1.7 |
+| a buffer of five lines for each of the 7,680 partitions | 19.5 | |
+
+The guess was wrong: cold lines are a seventh of the loop, and cost as much when they are fetched. Passes of 45% of the pool made the input stream, and took 2.6 times as long. Nothing was kept.
+What is left to try is two partitions, the second at the gateway. We calculate 4 of a host's 40 busy core-seconds for that: fewer misses here, no copy into the sorter from cold pages, and an eighth of the spans.
