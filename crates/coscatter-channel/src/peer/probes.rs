@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// No IP packet is longer.
 const MOST_TRIAL_BYTES: usize = 1 << 16;
+/// A new rival's trial waits so many of its round trips after the last. Else trials would keep up the queue that they are sent for.
+const ROUND_TRIPS_A_TRIAL: u32 = 4;
 
 /// The start of a probe's payload, which its echo brings back. The rest is padding.
 #[derive(Serialize, Deserialize)]
@@ -267,7 +269,8 @@ impl Peer {
             self.comeback.note_defeat(now, round_trip, self.race.is_lagging(now));
         } else if !is_trial {
             // The peer may have just woken, with our frames still unread.
-            self.race.enter(echo.way, now + timeouts.probe / 2);
+            let at = now + timeouts.probe / 2;
+            self.race.enter(echo.way, at.max(self.tried_at + ROUND_TRIPS_A_TRIAL * round_trip));
         }
         has_won
     }
