@@ -90,6 +90,20 @@ So once eight have come one by one, earlier round trips no longer count. With fi
 With real TCP, hosts that lose half of their packets were, in four faults, named after 15 to 17 s, and after 13 to 21 s before.
 Of 40 such hosts in the simulator, 37 were named within 22 s, and 35 before. The last two or more take over 40 s either way, which is later than promised.
 
+## Trials that filled a link
+
+The simulator's seed 2595 broke promise 9. Rank 0's host, on a link of 1 MB/s with a timeout of 0.5 s, woke from a pause. Every echo of a search then earned its way a trial of 9 kB, on 60 channels.
+Those kept the link full, so the channels stayed stalled and searched on. Long frames delivered in the next 5 s, in that seed alone:
+
+| a new rival's trial | long frames | the next commit, s |
+|---|--:|--:|
+| follows its echo at once | 2,325 | over 5 |
+| waits one round trip; two | 460; 428 | 1.2; 1.6 |
+| is left out if the echo took as long as a stall may | 308 | 1.5 |
+| **waits until four of its round trips after the last trial** | **274** | 1.3 |
+
+The last also leaves a channel's first trial as quick as it was. The figures with real TCP above are from before this rule.
+
 ## What is left
 
 - **A host that loses 15 to 40% of its packets** is slow, and not named for certain. At 15% steps took 5 to 16 s for 1.1. At 30% none ended in 40 to 50 s, and the host was named in one fault of three. It needs to be moved like any slow host: failing it would end a job without spares.

@@ -55,4 +55,4 @@ That test first asserted the bars, and missed them as shown. It now allows 20 st
 - A new rank 0 is told of past moves, but not of debts. So other slow hosts take three more rounds after rank 0's has moved.
 - **The known hangs of drains are not fixed.** [Each](../docs/known-issues.md#a-job-waits-or-stops-after-a-move) needs another host's loss during the move. In the simulator the job went on in all of 35 moves
   that were struck by a death, a restart, a pause or more slowness. That is too few to meet those hangs, which come once in about 1,000 seeds.
-- The chaos test's jobs from seed 29,000,000 have not been run yet.
+- Of the chaos test's jobs from seed 29,000,000, only the first has been run. It passed, with 42 s from the slowing of a link to its takeover.
