@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.16)
 project(deposit C CXX Fortran)
 
-find_package(coscatter 0.2 REQUIRED)
+find_package(coscatter 0.3 REQUIRED)
 find_package(MPI REQUIRED)
 
 add_executable(deposit_c deposit.c)
