@@ -230,3 +230,8 @@ The mean of two hosts in the second step on 256, with 21.2 s in user code and 5.
 
 [Fetching the pages' lines ahead](straight-to-pages.md#on-two-cores-of-a-real-host) gained nothing. **What stands in the way of 1.15** is that a host needs 43 core-seconds, half of them for these machines' tunnel, and the worst of 250 gets about one core.
 To match the limit it would have to need 28. Halving our own code would leave 34. Work would have to leave a slow host within the step, and its own writes cannot.
+
+## Fourth question: where does the release stand beside its rivals, and what does a lost host cost it?
+
+The last tables had no rival, and the data path has changed since one ran. Threads, long inputs and the new judging of paths have never run on 500 hosts, where the trial's processor time is not known either.
+And no host has been destroyed at full traffic since the rotation came. We run the release, the trial and 05218b91 in turn on 256 machines, then destroy one beside a spare, and then run the three on 500.
