@@ -490,10 +490,11 @@ impl Source {
         if let Some(passes) = self.partitioner.passes().filter(|_| was_read_once) {
             self.experience.last_read_once = passes.written;
         }
-        if self.input.is_none()
-            && let Some(whole) = Observer::unite(std::mem::take(&mut self.observers)).sampler
-        {
-            self.forecast.note(context.routes.tiling.layout(), whole);
+        if self.input.is_none() {
+            self.reader.iter_mut().for_each(Readers::drop_parts);
+            if let Some(whole) = Observer::unite(std::mem::take(&mut self.observers)).sampler {
+                self.forecast.note(context.routes.tiling.layout(), whole);
+            }
         }
         Ok(is_first)
     }

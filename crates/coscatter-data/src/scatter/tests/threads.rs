@@ -229,6 +229,21 @@ fn writes_that_are_made_on_demand_count_once_however_often_they_are_read() {
     assert!(passes.iter().all(|&it| it > 1), "{passes:?}");
 }
 
+/// A caller whose deadline has passed returns only once nothing holds its writes, and a round can stay open for any time.
+#[test]
+fn the_threads_parts_of_an_input_are_dropped_with_it() {
+    let job = Job { ranks: 2, aim: |_, random| random % 3000, seed: 1, ..ROOMY };
+    let held = Vec::from_iter((0..job.ranks).map(|rank| Arc::new(job.input(rank))));
+    let made = |held: &Arc<Held>| Made { all: 0..held.0.len(), held: held.clone(), first: Some(0) };
+    let mut running =
+        Running::new(job, workspaces(job, &Arc::default()), |rank| Box::new(made(&held[rank as usize])));
+    assert!(Arc::strong_count(&held[0]) > 2, "rank 0 reads its own writes in parts");
+    running.settle(&mut |_, _| {}).unwrap();
+    assert!(!running.members[0].exchange.holds_input());
+    assert_eq!(Arc::strong_count(&held[0]), 1);
+    running.finish();
+}
+
 #[test]
 fn the_first_bad_index_is_named_whichever_thread_finds_one_first() {
     for seed in 0..12 {

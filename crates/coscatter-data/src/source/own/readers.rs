@@ -200,6 +200,11 @@ impl Readers {
         self.effort += jobs.iter().map(|thread| thread.reader.effort).max().unwrap_or(0);
     }
 
+    /// After the last reading. A part holds the caller's memory, and so the caller, as the input does.
+    pub fn drop_parts(&mut self) {
+        self.threads.iter_mut().for_each(|thread| thread.origin = Origin::Whole);
+    }
+
     pub fn into_leftovers(mut self) -> Leftovers {
         std::mem::take(&mut self.threads[0].reader.leftovers)
     }
