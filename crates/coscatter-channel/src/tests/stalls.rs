@@ -46,6 +46,24 @@ fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_win_in_the_next() {
 }
 
 #[test]
+fn a_rivals_trial_waits_four_of_its_round_trips_after_the_last_trial_and_the_first_waits_for_none() {
+    let (timeouts, way) = (Timeouts::new(TIMEOUT), Way::Detour(Rank(2)));
+    // A way that has stalled since 10 s asks a rival at 12 s. When does that get its trial?
+    let trial_at = |has_tried: bool, round_trip: u64| {
+        let (mut peer, timing) = (Peer::new(Incarnation(1)), Timing::at(ms(10_000)));
+        let frame = Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing };
+        peer.push(ms(10_000), Lane::Control, frame);
+        has_tried.then(|| peer.trial(ms(12_000), Way::Detour(Rank(3)), 0));
+        let echo = Echo { way, marks: peer.marks(ms(12_000)), bytes: HEADER_BYTES, usual: Duration::ZERO };
+        peer.echoed(ms(12_000 + round_trip), &echo, 0, &timeouts);
+        peer.race.trial_at
+    };
+    let prompt = |round_trip: u64| Some(ms(12_000 + round_trip) + timeouts.probe / 2);
+    assert_eq!([trial_at(true, 500), trial_at(true, 1000)], [Some(ms(14_000)), Some(ms(16_000))]);
+    assert_eq!([trial_at(true, 1), trial_at(false, 1000)], [prompt(1), prompt(1000)]);
+}
+
+#[test]
 fn a_peer_that_gets_only_short_frames_is_suspected_after_the_timeout_and_until_long_ones_pass() {
     for stops in [|(_, to)| to == 1, |(from, _): (u32, u32)| from == 0] {
         let mut ranks = Ranks::on(&[0, 1, 2]);
