@@ -97,6 +97,7 @@ def values_are_exact(history):
         history.counts["reads checked"] += len(reads[number])
         calls = history.rounds[number].calls.values()
         history.counts["accumulations checked"] += sum(it.made.get("accumulated", False) for it in calls)
+        history.counts["deposits checked"] += sum(it.made.get("deposited", False) for it in calls)
         yield from min(choices, key=len)
 
 

@@ -20,6 +20,7 @@ BAD_INPUTS = {
     "output": "OutputLength",
     "error": "Refused",
     "panic": "Refused",
+    "position": "Refused",
     "change": "Changed",
 }
 # For each field that a *mismatch* may name: the mistakes that change it.

@@ -1,8 +1,10 @@
-"""What is promised of halos and `allreduce`. As rounds, they are held to outcomes.py too."""
+"""What is promised of halos, `allreduce`, records and `interpolate`. As rounds, they are held to outcomes.py too."""
 
 from collections.abc import Iterator
 
 from .history import History
+
+PROMISES = {"exchange": 34, "allgather": 34, "broadcast": 34, "interpolate": 35}
 
 
 def arrays_are_exact(history: History) -> Iterator[tuple[int, str]]:
@@ -17,11 +19,16 @@ def arrays_are_exact(history: History) -> Iterator[tuple[int, str]]:
     ]
     for it, right in zip(whole, history.oracle.ask(questions), strict=True):
         kind = it.calls[0].made["update"]
+        # Only the last of an interpolation's rounds gives values.
+        if kind == "interpolate" and not any("array" in call.outcome for call in it.gatherers):
+            history.counts["earlier rounds of interpolations"] += 1
+            continue
         history.counts.update([f"calls checked: {kind}", "unstored calls checked"])
         for call in (call for call in it.gatherers if "array" in call.outcome):
             history.counts["halos resumed after a doubt"] += bool(call.doubts)
             if call.outcome["array"] != right[call.process.rank]:
-                yield 30, f"round {it.number} (the {kind} of step {it.tag}) gave {call} wrong values"
+                promise = PROMISES.get(kind, 30)
+                yield promise, f"round {it.number} (the {kind} of step {it.tag}) gave {call} wrong values"
 
 
 def an_error_changes_no_field(history: History) -> Iterator[tuple[int, str]]:

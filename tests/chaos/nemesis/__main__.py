@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import launcher, scenes, spares
+from . import launcher, mpi, scenes, spares
 from .faults import Strike
 from .job import RECORDS, Broken, Job
 from .machines import Disk
@@ -147,6 +147,8 @@ def main(client, folder, seed, seconds, *kinds):
     try:
         if topology in LAUNCHED:
             launcher.run(topology, int(seed), client, folder, float(seconds))
+        elif topology.mpi:
+            mpi.run(mpi.Launch(topology, int(seed), client, folder), float(seconds), kinds)
         elif topology in SPARES + DRAINS + SLOW_HOSTS:
             spares.run(spares.Cluster(topology, int(seed), client, folder), float(seconds), kinds)
         else:

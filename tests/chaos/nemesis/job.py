@@ -76,6 +76,8 @@ class Process(Follower):
         options |= {"more-calls": "true"} if topology.more_calls else {}
         options |= {"in-steps": "true"} if topology.in_steps else {}
         options |= {"arrays": "true"} if topology.arrays else {}
+        options |= {"particles": "true"} if topology.particles else {}
+        options |= {"exchanges": "true"} if topology.exchanges else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def is_frozen(self):
@@ -124,6 +126,8 @@ class Job:
         }
         if topology.links:
             self.settings["LINKS"] = topology.links
+        if topology.threads:
+            self.settings["THREADS"] = topology.threads
         if topology.deadline:
             self.settings["DEADLINE"] = f"{round(topology.deadline * 1000)}ms"
         self.limit = recovery_limit(topology.timeout) + 5

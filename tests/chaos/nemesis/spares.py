@@ -31,6 +31,8 @@ SCENES = ["partition", "kill", "pause_with_partner", "silence", "kill_two"]
 TAKEOVER = 5
 # How long a slow host may take to cost the job a move.
 CONVICTION = 120
+# The same ranks leave a slow host only so often.
+MOST_MOVES = 2
 
 
 class Launcher:
@@ -49,6 +51,7 @@ class Launcher:
             f"--until=1e10 --seed={cluster.seed} --cells={topology.cells} --writes={topology.writes}".split()
         )
         command += ["--checkpoints=true"] * topology.checkpoints + ["--more-calls=true"] * topology.more_calls
+        command += ["--spread=true"] * topology.spread + ["--arrays=true"] * topology.arrays
         self.folder.mkdir()
         with open(self.folder / "launcher.log", "w") as log:
             environment = os.environ | cluster.settings | {"COSCATTER_HOST": self.name}
@@ -88,6 +91,7 @@ class Cluster:
         self.topology, self.seed, self.client, self.folder = topology, seed, client, folder
         self.dice, self.count = random.Random(seed), len(topology.hosts)
         self.hosts = Hosts([host for host, ranks in enumerate(topology.hosts) for _ in range(ranks)])
+        self.moves: list[int] = []
         self.sides = itertools.count(seed - FIRST_SPARE_SEED)
         count = self.count + (0 if topology.absorb else SPARES)
         machines = [Machine(it, count, topology.mbit) for it in range(count)]
@@ -241,11 +245,13 @@ class Cluster:
 
         self.suffer("drain", [self.dice.choice([0, self.dice.randrange(self.count)])], strike)
 
-    def ail(self, kind: str, strike: Callable[[Launcher], Callable[[], None]]) -> None:
-        """A host is slow until a spare has replaced it. Another is so too, from that spare's start until it has joined."""
+    def ail(self, kind: str, strike: Callable[[Launcher], Callable[[], None]], dies: bool = False) -> None:
+        """A host is slow until a spare has replaced it. From that spare's start on, another is so too, or the first `dies`."""
         self.await_commit()
         self.wait(lambda: all("has met" in it.said() for it in self.spares()), "a spare did not find the job")
-        host = self.dice.choice([0, self.dice.randrange(self.count)])
+        hosts = [it for it in range(self.count) if self.moves.count(it) < MOST_MOVES]
+        host = self.dice.choice([hosts[0], self.dice.choice(hosts)])
+        self.moves.append(host)
         victim, other = map(
             self.launcher_of, [host, (host + self.dice.randrange(1, self.count)) % self.count]
         )
@@ -257,10 +263,14 @@ class Cluster:
                 f"host {host} was not replaced",
                 CONVICTION,
             )
-            ailments.callback(strike(other))
-            self.wait(
-                lambda: "last resort" in victim.said(), f"host {host} did not become a spare", CONVICTION
-            )
+            if dies:
+                time.sleep(self.dice.choice([0, 0.05, 0.5]))
+                victim.signal(signal.SIGKILL)
+            else:
+                ailments.callback(strike(other))
+                self.wait(
+                    lambda: "last resort" in victim.said(), f"host {host} did not become a spare", CONVICTION
+                )
         starts = self.starts_since(begin)
         fault = {
             "kind": "replace",
@@ -275,13 +285,16 @@ class Cluster:
         victim.child.wait()
         self.launchers[self.launchers.index(victim)] = Launcher(self, victim.machine, None)
 
-    def slow_link(self) -> None:
+    def slow_link(self, dies: bool = False) -> None:
         def strike(victim: Launcher) -> Callable[[], None]:
             mbit = self.topology.mbit
             victim.machine.throttle(mbit / 10, mbit / 10)
             return lambda: victim.machine.throttle(mbit, mbit)
 
-        self.ail("slow link", strike)
+        self.ail("slow link", strike, dies)
+
+    def slow_link_and_death(self) -> None:
+        self.slow_link(dies=True)
 
     def slow_cores(self) -> None:
         def strike(victim: Launcher) -> Callable[[], None]:

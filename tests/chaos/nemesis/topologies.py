@@ -24,6 +24,10 @@ class Topology:
     in_steps: bool = False  # such calls within `World::step`
     links: str = None  # "slow" or "fast", in place of the library's probe
     arrays: bool = False  # in most steps no rank makes its writes on demand
+    particles: bool = False  # half of the steps are deposits, with `more_calls` after an interpolation
+    exchanges: bool = False  # half of those of `more_calls` and `in_steps` move records
+    threads: int = None  # of each rank
+    mpi: str = None  # whose launcher starts the ranks, for `coscatter run --mpi`
     absorb: bool = False  # the hosts' launchers stand in for spares
     forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
@@ -313,6 +317,41 @@ SLOW_HOSTS = [
     Topology("6x1-slow-links", (1,) * 6, 20, **AILING, kinds=("slow_link",)),
     Topology("4x2-slow-links", (2,) * 4, 40, **AILING, kinds=("slow_link",)),
     Topology("4x1-slow-cores", (1,) * 4, 2000, **AILING | {"writes": 600_000}, kinds=("slow_cores",)),
+    Topology("4x2-slow-and-dying", (2,) * 4, 40, **AILING, kinds=("slow_link_and_death",)),
+]
+# The usual faults, among deposits and interpolations. Under a small budget those take many passes and gathers.
+FIRST_PARTICLE_SEED = 30_000_000
+DEPOSITING = {"particles": True, "more_calls": True}
+PARTICLES = [
+    Topology("4x2-particles", (2,) * 4, 40, 8000, 20_000, **DEPOSITING),
+    Topology("3x1-particles-tight", (1,) * 3, 300, 150_000, 150_000, **TIGHT, **DEPOSITING),
+    Topology("uneven-particles-bare", (3, 1, 2), 40, 8000, 20_000, durability="bare", **DEPOSITING),
+    Topology("2x1-particles-threads", (1, 1), 2000, 100_000, 600_000, keep=2, threads=3, **DEPOSITING),
+]
+# Several threads work on each rank's rounds, which takes large ones and a large budget.
+FIRST_THREAD_SEED = 31_000_000
+THREADED = {"threads": 3, "budget": "96MiB", "keep": 2, "timeout": 4, "arrays": True}
+THREADS = [
+    Topology("3x1-threads-fast", (1,) * 3, 4000, 400_000, 1_500_000, links="fast", **THREADED, **EVEN),
+    Topology("3x1-threads-slow", (1,) * 3, 1000, 400_000, 1_500_000, links="slow", **THREADED),
+    Topology("2x2-threads-slow", (2, 2), 1000, 200_000, 1_000_000, links="slow", **THREADED, **EVEN),
+    Topology("2x1-threads-held", (1, 1), 1000, 100_000, 4_000_000, links="slow", more_calls=True, **THREADED),
+]
+# `coscatter run --mpi` starts all ranks again after each fault, and gives a lost machine's to a spare.
+FIRST_MPI_SEED = 32_000_000
+UNDER_MPI = [
+    Topology("3x2-mpich", (2,) * 3, mpi="mpich"),
+    Topology("3x2-openmpi", (2,) * 3, mpi="openmpi"),
+    Topology("5x1-mpich", (1,) * 5, mpi="mpich"),
+]
+# The usual faults, among exchanges of records, allgathers and broadcasts, alone and within steps.
+FIRST_RECORD_SEED = 33_000_000
+SENDING = {"exchanges": True, "more_calls": True}
+EXCHANGES = [
+    Topology("4x2-records", (2,) * 4, 40, 2000, 10_000, **SENDING),
+    Topology("3x2-records-in-steps", (2,) * 3, 100, 2000, 10_000, **SENDING, **STEPPING),
+    Topology("3x1-records-tight", (1,) * 3, 1000, 2000, 600_000, **SENDING, **TIGHT),
+    Topology("uneven-records-bare", (3, 1, 2), 100, 2000, 10_000, durability="bare", **SENDING, **STEPPING),
 ]
 RANGES = {
     0: TOPOLOGIES,
@@ -346,6 +385,10 @@ RANGES = {
     FIRST_STEP_SEED: STEPS,
     FIRST_ZONE_SEED: ZONES,
     FIRST_SLOW_SEED: SLOW_HOSTS,
+    FIRST_PARTICLE_SEED: PARTICLES,
+    FIRST_THREAD_SEED: THREADS,
+    FIRST_MPI_SEED: UNDER_MPI,
+    FIRST_RECORD_SEED: EXCHANGES,
 }
 
 

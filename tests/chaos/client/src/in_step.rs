@@ -122,6 +122,15 @@ fn make_as<'a, T: Bits>(
         Update::HaloCombine => (within.grid.tag(tag), Some(op)),
         Update::HaloFill => (within.grid.tag(tag), None),
         Update::Shared => (within.nodes.as_ref().expect("they are shared first").tag(tag), Some(op)),
+        Update::Exchange | Update::Allgather | Update::Broadcast => {
+            let records = client.world.records().tag(tag);
+            let records = within.start_waiting(true).map_or(records, |deadline| records.deadline(deadline));
+            let sent = crate::unstored::send(records, call, &mut call.records(salt));
+            let sent = sent.inspect_err(|error| note_error(client, id, error))?;
+            client.record.put("got in step", json!({"call": id, "nth": nth, "array": sent}));
+            return Ok(None);
+        }
+        Update::Interpolate => unreachable!("no step has one among its calls"),
         Update::ShortAllreduce | Update::LongAllreduce => {
             let options = Options::new().tag(tag);
             let options = within.start_waiting(true).map_or(options, |deadline| options.deadline(deadline));

@@ -5,6 +5,7 @@ mod checkpoints;
 mod children;
 mod in_step;
 mod mistakes;
+mod particles;
 mod patterns;
 mod reader;
 mod record;
@@ -73,6 +74,12 @@ struct Args {
     /// Give arrays, and no callback, in three steps of four: one callback keeps a whole round from some of its ways
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     arrays: bool,
+    /// Make half of the steps deposits, with --more-calls after an interpolation; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    particles: bool,
+    /// Make half of the calls of --more-calls and --in-steps exchanges, allgathers or broadcasts; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    exchanges: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,
@@ -101,8 +108,8 @@ fn main() -> ExitCode {
 
 fn serve() -> Result<()> {
     let (args, mut config) = (Args::parse(), Config::from_env()?);
-    let Args { seed, cells, writes, spread, .. } = args;
-    let job = Job { seed, ranks: config.size as u64, cells, writes, spread };
+    let Args { seed, cells, writes, spread, particles, exchanges, .. } = args;
+    let job = Job { seed, ranks: config.size as u64, cells, writes, spread, particles, exchanges };
     let name = args.name.clone().unwrap_or(format!("rank-{}-{:.6}", config.rank, now()));
     let record = Arc::new(Record::create(&args.records, &name, args.sync)?);
     let (keep, bare) = (config.keep.into(), config.durability == coscatter::Durability::Bare);

@@ -10,8 +10,8 @@ use crate::patterns::Patterns;
 use crate::record::{both, describe, now};
 use crate::typed::{self, Call, Outcome, Waiter};
 use crate::unstored::{Attempt, GridHalo};
-use crate::{Client, checkpoints, reader, watch};
-use chaos_workload::{Dice, Grid, Step, Unstored, Update};
+use crate::{Client, checkpoints, particles, reader, watch};
+use chaos_workload::{Dice, Grid, Particles, Step, Unstored, Update};
 use coscatter::{Error, Fault, Field, Halo, Result, Round};
 use serde_json::{Value, json};
 use std::collections::VecDeque;
@@ -19,6 +19,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
+
+/// No interpolation of the test's has more rounds.
+const MOST_ROUNDS: u64 = 48;
 
 struct Rounds<'a> {
     client: &'a Client,
@@ -173,7 +176,8 @@ impl Rounds<'_> {
         } else {
             // Now and then one rank does without the pattern.
             let by_pattern = step.pattern.is_some() && !self.dice.one_in(8 * self.client.job.ranks);
-            by_pattern.then_some(Kind::Scatter)
+            // Some ranks give the terms of their particles in another way.
+            (by_pattern || step.has_particles && !self.dice.one_in(4)).then_some(Kind::Scatter)
         }
     }
 
@@ -205,6 +209,11 @@ impl Rounds<'_> {
         let variant = if varies { self.dice.below(2) } else { 0 };
         let variant = salt.filter(|_| step.pattern.is_none()).unwrap_or(variant);
         let mut call = Call::new(&step, number, rank, variant, salt, client.args.weigh);
+        let deposits = step.has_particles && kind == Kind::Scatter && bad.is_none();
+        let (particles, bad) = match deposits.then(|| self.particles(&step, variant)) {
+            Some((particles, bad)) => (Some(particles), bad),
+            None => (None, bad),
+        };
         if let Some(mistake) = bad {
             mistakes::make(mistake, &mut call, &step, kind, rank);
         }
@@ -224,7 +233,7 @@ impl Rounds<'_> {
         );
         let accumulates =
             client.args.more_calls && kind == Kind::Scatter && bad.is_none() && step.pattern.is_none();
-        let input = both(input, json!({"accumulated": accumulates}));
+        let input = both(input, json!({"accumulated": accumulates && !deposits, "deposited": deposits}));
         let gather = salt.map(|salt| json!({"salt": salt, "as": self.round}));
         client.record.put("call", both(input, gather.unwrap_or_default()));
         // Now and then one rank gathers without the pattern, or makes it anew.
@@ -240,7 +249,9 @@ impl Rounds<'_> {
             Kind::Scatter => {
                 // One that is made by mistake, in a gather's place, may be behind open rounds as that would be.
                 let deadline = self.start_waiting(id, self.open.is_empty());
-                let outcome = if accumulates {
+                let outcome = if let Some(particles) = &particles {
+                    particles::deposit(&client.world, &call, particles, deadline)
+                } else if accumulates {
                     call.accumulate(&client.world, self.dice.pick(&[1, 100, 100_000]), deadline)
                 } else {
                     call.scatter(&client.world, pattern.as_ref(), deadline)
@@ -297,6 +308,8 @@ impl Rounds<'_> {
         let (client, step, salt) = (self.client, self.next_step(), self.dice.below(1 << 48));
         self.updated_step = step;
         let halo = match call.update {
+            Update::Interpolate => return self.interpolate(&call.step, salt),
+            Update::Exchange | Update::Allgather | Update::Broadcast => None,
             Update::HaloCombine | Update::HaloFill => Some(self.halo.get(client, call)?),
             Update::ShortAllreduce | Update::LongAllreduce => None,
             Update::Shared => match self.share_nodes(call)? {
@@ -306,9 +319,40 @@ impl Rounds<'_> {
         };
         let (rounds, id) = (1 + u64::from(call.update == Update::LongAllreduce), self.calls + 1);
         self.announce(rounds, json!({"update": call.update, "array": salt}));
-        let deadline = self.start_waiting(id, halo.is_some());
-        let updated = Attempt { client, call, id, step, salt, deadline }.make(halo.as_ref());
+        let deadline = self.start_waiting(id, halo.is_some() || call.update.moves_records());
+        let attempt = Attempt { client, call, id, step, salt, deadline };
+        let updated = if call.update.moves_records() { attempt.send() } else { attempt.make(halo.as_ref()) };
         self.hear_rounds(rounds, updated.map(|digest| json!({"array": digest})))
+    }
+
+    /// This rank's particles, and the name of the mistake that they have now and then.
+    fn particles<'s>(&mut self, step: &'s Step, variant: u64) -> (Particles<'s>, Option<&'static str>) {
+        let mut all = Particles::new(step, self.client.world.rank() as u64, variant);
+        let errs = self.dice.one_in(15 * self.client.job.ranks);
+        let bad = errs.then(|| particles::spoil(&mut all, self.dice.bits())).map(|()| "position");
+        (all, bad)
+    }
+
+    /// How many rounds it takes shows only afterwards, so more are announced.
+    fn interpolate(&mut self, step: &Step, salt: u64) -> Result<()> {
+        let (client, number, (all, bad)) = (self.client, self.next_step(), self.particles(step, salt));
+        let last_call = self.calls + MOST_ROUNDS;
+        for nth in 1..=MOST_ROUNDS {
+            let made = json!({"call": self.calls + nth, "step": number, "as": self.round + nth, "hot": step.hot_owner});
+            let given =
+                json!({"update": Update::Interpolate, "array": salt, "bad": bad.filter(|_| nth == 1)});
+            client.record.put("call", both(made, given));
+        }
+        self.note_wait(self.calls + 1, None);
+        let ended = particles::interpolate(&client.world, step, &all, number, salt);
+        // Later rounds may have failed already, but none can have gone through without this rank.
+        let went_through = |nth: &u64| client.world.outcome(Round(self.round + nth), None).is_ok();
+        let decided = client.world.status()?.decided.0 - self.round;
+        let rounds =
+            if ended.is_ok() { (1..=decided).take_while(went_through).count() as u64 } else { MOST_ROUNDS };
+        assert!(rounds <= MOST_ROUNDS, "an interpolation took {rounds} rounds");
+        self.hear_rounds(rounds, ended.map(|digest| json!({"array": digest})))
+            .map(|()| self.calls = last_call)
     }
 
     /// None if one of its rounds has failed.

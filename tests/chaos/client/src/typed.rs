@@ -1,6 +1,6 @@
 //! Hides a round's type of values from the rest of the client.
 
-use chaos_workload::{self as workload, Grid, Step, Type, collect, digest};
+use chaos_workload::{self as workload, Grid, Particles, Step, Type, collect, digest};
 use coscatter::{Element, Layout, Op, Options, Order, Pattern, Result, Round, Scattered, Stats, World};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -99,6 +99,11 @@ impl Call {
     /// With a `salt` it is a gather, from the block that this gives.
     pub fn new(step: &Step, tag: u64, rank: u64, variant: u64, salt: Option<u64>, apart: bool) -> Call {
         let op = op(step.op);
+        if step.has_particles && salt.is_none() {
+            let (cells, values) = Particles::new(step, rank, variant).terms();
+            let (indices, layout) = (step.indices(cells.into_iter(), apart), layout(step, false));
+            return Call { ty: step.ty, op, layout, tag, fill: step.fill, indices, values, room: 0, apart };
+        }
         let (cells, block) = (step.cells_of(rank, variant), step.blocks[rank as usize].clone());
         let (values, room) = match salt {
             Some(salt) => {

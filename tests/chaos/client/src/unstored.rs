@@ -1,10 +1,10 @@
-//! Makes the calls of halos and shared nodes, and `allreduce`, on an array of this rank's own.
+//! Makes the calls of halos and shared nodes, `allreduce` and those that move records, on an array of this rank's own.
 
 use crate::Client;
 use crate::record::{both, describe};
 use crate::typed::{self, Bits, by_type};
-use chaos_workload::{Type, Unstored, Update, digest};
-use coscatter::{Error, Halo, Options, Result};
+use chaos_workload::{Item, Type, Unstored, Update, digest, digest_of_arrival};
+use coscatter::{Error, Halo, Options, Records, Result};
 use serde_json::json;
 use std::time::Duration;
 
@@ -39,6 +39,30 @@ impl Attempt<'_> {
     pub fn make(&self, halo: Option<&Halo>) -> Result<u64> {
         by_type!(self.call.step.ty, make_as(self, halo))
     }
+
+    /// The same for a call that moves records, which it sees through any doubt.
+    pub fn send(&self) -> Result<u64> {
+        const AGAIN: Duration = Duration::from_millis(700);
+        let Attempt { client, call, id, step, salt, deadline } = *self;
+        let (records, mut given) = (client.world.records().tag(step), call.records(salt));
+        let mut ended = send(deadline.map_or(records, |it| records.deadline(it)), call, &mut given);
+        while let Err(doubt @ Error::InDoubt { round, .. }) = ended {
+            client.record.put("doubt", both(json!({"call": id}), describe(&doubt)));
+            ended = match call.update {
+                Update::Broadcast => {
+                    client.world.outcome(round, Some(AGAIN)).map(|_| digest_of_arrival(&[], &given.1))
+                }
+                _ => send(records.deadline(AGAIN), call, &mut given).map_err(|error| match error {
+                    // The record has both as one call.
+                    Error::Cancelled { behind, fault } if behind == round => {
+                        Error::Failed { round, fault, host: String::new() }
+                    }
+                    other => other,
+                }),
+            };
+        }
+        ended
+    }
 }
 
 fn make_as<T: Bits>(attempt: &Attempt, halo: Option<&Halo>) -> Result<u64> {
@@ -67,4 +91,16 @@ fn make_as<T: Bits>(attempt: &Attempt, halo: Option<&Halo>) -> Result<u64> {
         ended = halo.deadline(Duration::from_millis(700)).resume([&mut array]);
     }
     Ok(digest(array.iter().map(T::bits)))
+}
+
+/// Makes an exchange, an allgather or a broadcast, and gives the digest of what arrived. `given` is what `Unstored::records` gave.
+pub fn send(records: Records, call: &Unstored, (ranks, items): &mut (Vec<u64>, Vec<Item>)) -> Result<u64> {
+    let arrived = match call.update {
+        Update::Broadcast => {
+            return records.broadcast(call.root(), items).map(|()| digest_of_arrival(&[], items));
+        }
+        Update::Exchange => records.exchange(ranks, items)?,
+        _ => records.allgather(items)?,
+    };
+    Ok(digest_of_arrival(arrived.counts(), &arrived))
 }

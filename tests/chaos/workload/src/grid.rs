@@ -57,6 +57,18 @@ impl Grid {
         }
         indices.into_iter().take(dimensions)
     }
+
+    /// The rank that has the cell at these indices, and its place in that rank's block.
+    pub fn locate(&self, indices: &[u64]) -> (usize, u64) {
+        let has = |it: &Cuboid| it.iter().zip(indices).all(|(range, index)| range.contains(index));
+        let (rank, dimensions) = (self.boxes.iter().position(has).expect("boxes tile it"), self.shape.len());
+        let place = (0..dimensions).fold(0, |place, turn| {
+            let axis = if self.fortran { dimensions - 1 - turn } else { turn };
+            let Range { start, end } = self.boxes[rank][axis];
+            place * (end - start) + indices[axis] - start
+        });
+        (rank, place)
+    }
 }
 
 fn bisect(whole: Cuboid, owners: &[usize], boxes: &mut [Cuboid]) {

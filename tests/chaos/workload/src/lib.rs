@@ -3,9 +3,13 @@
 //! A value is carried as its bits in a `u64`, whatever its type.
 
 mod grid;
+mod particles;
+mod records;
 mod unstored;
 
 pub use grid::Grid;
+pub use particles::Particles;
+pub use records::{Item, digest_of_arrival};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 pub use unstored::{Place, Unstored, Update};
@@ -123,6 +127,12 @@ pub struct Job {
     /// Whether three steps in four have no hot range.
     #[serde(default)]
     pub spread: bool,
+    /// Whether half of the steps have particles.
+    #[serde(default)]
+    pub particles: bool,
+    /// Whether half of the unstored calls move records.
+    #[serde(default)]
+    pub exchanges: bool,
 }
 
 /// What all ranks' calls for one step have in common. A step is tried until it commits.
@@ -139,6 +149,8 @@ pub struct Step {
     pub blocks: Vec<Range<u64>>,
     /// Its grid, unless its layout is linear.
     pub grid: Option<Grid>,
+    /// Whether its writes are the terms of particles, to which it first interpolates.
+    pub has_particles: bool,
     /// How many gathers come before its scatter.
     pub gathers: u64,
     /// Whether the ranks tell each other their boxes before that.
@@ -176,10 +188,13 @@ impl Step {
             // Mostly sums, since they show a write that was counted twice.
             own.pick(&[Op::Sum, Op::Sum, Op::Sum, Op::Sum, Op::Sum, Op::Max, Op::Min])
         };
+        let has_particles = job.particles && pattern.is_none() && !number.is_multiple_of(4);
+        let (ty, op) = if has_particles { (own.pick(&[Type::F32, Type::F64]), Op::Sum) } else { (ty, op) };
         // The hot owner stays for up to eight steps, so that a fault can be aimed at it.
         let hot_owner = Dice::new(&[job.seed, layout / 8, 1]).below(job.ranks) as usize;
         let (even, most) = (!dice.one_in(3), (job.cells / u64::from(components)).max(2));
-        let grid = dice.one_in(4).then(|| Grid::new(&mut dice, job.ranks as usize, most, hot_owner));
+        let is_grid = dice.one_in(4) || has_particles;
+        let grid = is_grid.then(|| Grid::new(&mut dice, job.ranks as usize, most, hot_owner));
         let mut start = 0;
         let blocks: Vec<_> = (0..job.ranks as usize)
             .map(|rank| {
@@ -206,6 +221,7 @@ impl Step {
             pattern,
             cells_key: pattern.map_or(number, key),
             grid,
+            has_particles,
             job,
             number,
             op,

@@ -2,7 +2,7 @@
 
 mod exact;
 
-use chaos_workload::{Job, Place, Step, Unstored, Update, digest};
+use chaos_workload::{Job, Particles, Place, Step, Unstored, Update, digest};
 use serde::Deserialize;
 use serde_json::json;
 use std::collections::HashMap;
@@ -55,6 +55,12 @@ fn main() -> anyhow::Result<()> {
 
 /// The digest of each rank's array after the call.
 fn update(call: &Unstored, salts: &[u64]) -> Vec<u64> {
+    if call.update.moves_records() {
+        return call.arrivals(salts);
+    } else if call.update == Update::Interpolate {
+        let values = |(rank, &salt)| digest(Particles::new(&call.step, rank, salt).interpolated(salts));
+        return (0..).zip(salts).map(values).collect();
+    }
     let array = |(rank, &salt)| {
         let places = call.places(rank);
         Vec::from_iter(call.values(salt, places.len()).into_iter().zip(places))
@@ -81,8 +87,12 @@ fn combine(step: &Step, variants: &[u64]) -> Vec<u64> {
     // Each write's place, value and payload.
     let mut writes = Vec::new();
     for (rank, &variant) in (0..).zip(variants) {
-        let places = step.cells_of(rank, variant).flat_map(|cell| cell * width..(cell + 1) * width);
-        let values = Vec::from_iter(step.values_of(rank, variant));
+        let (cells, values) = if step.has_particles {
+            Particles::new(step, rank, variant).terms()
+        } else {
+            (step.cells_of(rank, variant).collect(), step.values_of(rank, variant).collect())
+        };
+        let places = cells.into_iter().flat_map(|cell| cell * width..(cell + 1) * width);
         let operands = places.step_by(operand).zip(values.chunks(operand));
         writes.extend(operands.map(|(place, it)| (place as usize, it[0], it[operand - 1])));
     }

@@ -16,6 +16,18 @@ pub enum Update {
     Shared,
     ShortAllreduce,
     LongAllreduce,
+    /// It has no array to update: its values are those of the step's particles.
+    Interpolate,
+    Exchange,
+    Allgather,
+    Broadcast,
+}
+
+impl Update {
+    /// Whether it has records in place of an array.
+    pub fn moves_records(self) -> bool {
+        matches!(self, Update::Exchange | Update::Allgather | Update::Broadcast)
+    }
 }
 
 /// A place of a rank's array.
@@ -44,11 +56,13 @@ pub struct Unstored {
 }
 
 impl Unstored {
-    /// That of the step of this number. Every other step has one.
+    /// That of the step of this number. Every other step has one, and each with particles.
     pub fn new(job: Job, number: u64) -> Option<Unstored> {
         use Update::{HaloCombine, HaloFill, LongAllreduce, Shared, ShortAllreduce};
         let update = [HaloCombine, Shared, ShortAllreduce, HaloFill, LongAllreduce][number as usize / 2 % 5];
-        (number % 2 == 1).then(|| Unstored::like(Step::new(job, number), update, number / 32, number))
+        let step = Step::new(job, number);
+        let update = if step.has_particles { Update::Interpolate } else { update };
+        (number % 2 == 1 || step.has_particles).then(|| Unstored::like(step, update, number / 32, number))
     }
 
     /// The calls that the step of this number makes within one `World::step`. Three steps in four have some.
@@ -67,6 +81,9 @@ impl Unstored {
 
     fn like(mut step: Step, update: Update, grid_key: u64, nodes_key: u64) -> Unstored {
         let (job, mut dice) = (step.job, Dice::new(&[step.job.seed, grid_key, 4]));
+        let mut own = Dice::new(&[job.seed, step.number, 9]);
+        let moves = own.pick(&[Update::Exchange, Update::Exchange, Update::Allgather, Update::Broadcast]);
+        let update = if job.exchanges && own.one_in(2) { moves } else { update };
         step.op = if step.op.takes_pairs() { Op::Sum } else { step.op };
         let grid = Grid::new(&mut dice, job.ranks as usize, job.cells / 4, 0);
         let ghosts = grid.shape.iter().map(|_| dice.pick(&[0, 1, 1, 2, 2])).collect();
@@ -77,6 +94,7 @@ impl Unstored {
     pub fn places(&self, rank: u64) -> Vec<Place> {
         let (job, own) = (self.step.job, |node| Place { node: Some(node), is_ghost: false });
         match self.update {
+            Update::Interpolate | Update::Exchange | Update::Allgather | Update::Broadcast => Vec::new(),
             Update::ShortAllreduce => (0..3).map(own).collect(),
             Update::LongAllreduce => (0..2000).map(own).collect(),
             Update::Shared => {
