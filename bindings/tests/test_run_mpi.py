@@ -21,7 +21,10 @@ SHELL = """
         for pid in /run/pretend/node*.pid; do nsenter -t $(cat $pid) -m mount -t tmpfs -o mode=700 none $PWD/results; done
     }
     holds() { until [ "$(grep -c "start $1 holds" out)" = 6 ]; do kill -0 $job || exit; sleep 0.1; done; }
-    crash() { kill -KILL $(ip netns pids $1); scontrol update nodename=$1 state=down reason=test; }
+    crash() {
+        kill -KILL $(for node in ${1//,/ }; do ip netns pids $node; done)
+        scontrol update nodename=$1 state=down reason=test
+    }
     hang() { kill -STOP $(ip netns pids $1); ip link set port${1#node} down; }
     touch out
 """
@@ -206,7 +209,7 @@ def test_a_node_that_hangs_ends_a_job_that_has_no_restart_left():
 
 
 def test_a_job_that_has_lost_both_copies_of_a_block_stops_and_does_not_begin_again():
-    story = "holds 0; crash node2; crash node3"
+    story = "holds 0; crash node2,node3"
     said = on_nodes(
         "slurm", 5, "--spares 2 --max-restarts 1", "own_disks; touch hold-0", story, succeeds=False
     )
@@ -217,14 +220,19 @@ def test_a_job_that_has_lost_both_copies_of_a_block_stops_and_does_not_begin_aga
 def test_a_batch_script_with_several_tasks_on_a_node_outlives_another_node(launcher):
     mpi = Mpi("openmpi" if launcher == "openmpi" else "mpich")
     options = f"--mpi='{LAUNCHERS[launcher]}' -n 6 --spares 1 --max-restarts 1 --store results"
-    Path("job").write_text(f"#!/bin/sh\nUCX_NET_DEVICES=link0 coscatter run {options} -- {program(mpi)}\n")
+    Path("job").write_text(f"""#!/bin/sh
+        UCX_NET_DEVICES=link0 coscatter run {options} -- {program(mpi)}
+        echo "the script has ended with $?"
+    """)
+    # Only the launcher's end says that every rank's lines are there. `sbatch` takes long to notice it.
     story = f"""{SHELL}
         own_disks; touch hold-0
         sbatch --wait --no-kill --nodes=4 --ntasks-per-node=2 -o out job & job=$!
         trap 'cat out' EXIT
         holds 0; crash node3
-        until grep -q '^result' out; do kill -0 $job || exit; sleep 0.1; done"""
+        while kill -0 $job && ! grep -q 'the script has ended' out; do sleep 0.1; done"""
     said = on_slurm("bash", "-c", story, nodes=4)
+    assert "the script has ended with 0" in said, said
     assert (steps(said), results(said), places(said, 1)) == ([(0, 0), (1, 1)], result(6), "112244"), said
 
 
