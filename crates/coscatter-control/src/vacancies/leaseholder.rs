@@ -50,6 +50,8 @@ pub struct Leaseholder {
     /// Its ranks that the job is moving elsewhere, since its machine is slow.
     slow: BTreeSet<Rank>,
     failed_since: BTreeMap<Rank, Time>,
+    /// Since when a start has wanted the store of a process that was shut out here, with no word from a running job.
+    wanted_since: Option<Time>,
     /// The ranks whose stopped processes were those of an earlier launcher.
     inherited: BTreeSet<Rank>,
     /// The ranks that it starts without a lease, since the job has given up their last processes.
@@ -71,6 +73,7 @@ impl Leaseholder {
             has_joined,
             slow,
             failed_since,
+            wanted_since: None,
             inherited,
             abandoned,
             duties,
@@ -105,6 +108,7 @@ impl Leaseholder {
             self.duties.push_back(Duty::Take(granted.cause, ranks));
         }
         self.abandoned.extend(&reply.abandoned);
+        self.wanted_since.take_if(|_| reply.history.is_some());
         reply.moves.iter().for_each(|(id, progress)| self.hear_progress(sent, *id, progress));
         for &(rank, succession) in &reply.stopped {
             if self.has_stopped(rank) {
@@ -130,9 +134,15 @@ impl Leaseholder {
             }
             Succession::Failed => SECOND_THOUGHT,
             Succession::Absent if self.inherited.contains(&rank) => LATE_START,
-            // A machine's ranks stay together. The start that wants them may itself have ousted them.
+            // A machine's ranks stay together. The start that wants them may itself have ousted them. Or else the job has
+            // released them and runs on, which that start's rank 0 may be the last to hear.
             Succession::Wanted if self.former_members().contains(&rank) => {
-                return self.take_back(self.former_members());
+                if self.inherited.contains(&rank)
+                    || sent >= *self.wanted_since.get_or_insert(now) + SECOND_THOUGHT
+                {
+                    self.take_back(self.former_members());
+                }
+                return;
             }
             Succession::Absent | Succession::Wanted => return,
         };
@@ -221,6 +231,7 @@ impl Leaseholder {
     pub fn note_stopped(&mut self, process: Process) {
         self.forget(process.rank());
         self.offer.stopped.push(process);
+        self.wanted_since = None;
     }
 
     /// The same for a process of this machine's last launcher, which may have stopped with the whole job.
@@ -329,7 +340,7 @@ impl Leaseholder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coscatter_base::Incarnation;
+    use coscatter_base::{EpochId, Incarnation};
 
     #[test]
     fn ousted_members_start_again_once_the_job_wants_the_store_of_one() {
@@ -346,7 +357,22 @@ mod tests {
         };
         assert_eq!(duties_after(0, &[Rank(0)], &[Rank(2)]), []);
         assert_eq!(duties_after(9, &[Rank(0)], &[Rank(2)]), []);
-        assert_eq!(duties_after(10, &[], &[Rank(1)]), [Rank(0), Rank(1)].map(Duty::TakeBack));
-        assert_eq!(duties_after(11, &[], &[Rank(1)]), []);
+        assert_eq!(duties_after(10, &[], &[Rank(1)]), []);
+        assert_eq!(duties_after(11, &[], &[Rank(1)]), [Rank(0), Rank(1)].map(Duty::TakeBack));
+        assert_eq!(duties_after(12, &[], &[Rank(1)]), []);
+    }
+
+    #[test]
+    fn a_released_member_does_not_start_again_for_a_start_that_has_yet_to_hear_of_its_running_job() {
+        let mut launcher = Leaseholder::new(Offer::new(1, 1, Purpose::TakeBack), "spare".into());
+        launcher.note_stopped(Process::Member(Rank(1), Incarnation(1)));
+        let mut stale = Reply::new(6, Verdict::NoVacancy);
+        stale.note_absent(launcher.offer(), &[], &[Rank(1)]);
+        let running = Reply { history: Some(EpochId(7)), ..Reply::new(6, Verdict::NoVacancy) };
+        for now in (0..20).map(|turn| turn * SECOND_THOUGHT / 2) {
+            launcher.hear(now, now, &stale);
+            launcher.hear(now, now, &running);
+            assert_eq!(launcher.poll(now), None);
+        }
     }
 }

@@ -271,10 +271,10 @@ fn no_launcher_is_called_to_take_back_a_rank_that_the_running_job_has_released()
         trial.job.processes[pid].node.as_mut().unwrap().await_heirs(ms(60_000));
     }
     trial.pass(ms(300));
-    // What the launcher of a member that has stopped does, once it has asked the seed, which the new rank 0 has.
+    // What a new launcher for a member that has stopped does at once, when it has asked the seed, which the new rank 0 has.
     let duty = |trial: &mut Trial, member: &MemberInfo| {
         let mut launcher = Leaseholder::new(Offer::new(1, 1, Purpose::TakeBack), "spare".into());
-        launcher.note_stopped(Process::Member(member.rank, member.incarnation));
+        launcher.inherit(Process::Member(member.rank, member.incarnation));
         let (now, reply) = (trial.now(), trial.job.offer(0, crate::net::seed_address(3), launcher.offer())?);
         launcher.hear(now, now, &reply);
         launcher.poll(now)
