@@ -15,3 +15,5 @@ In a job of five hosts, a spare of eight ranks joined in 1.5 times what its link
 That leaves 5 to 9 s for the start, in which the program allocates 4 GB on two cores. No fault of the library was found, and none is ruled out.
 
 **Tests.** `among_256_hosts_a_round_commits_within_the_timeout_and_5_s_of_a_power_loss` and `a_spare_of_eight_ranks_fetches_at_over_half_the_speed_of_its_link`. Both pass, so there is no expected failure.
+
+**With the rotation**, [a second such run](rotation-on-real-machines.md#the-release-on-256-hosts) took 20 to 22 s: 11 to 13 until the refusal, 2.5 until the spare's ranks had joined, and 6.5 more until the commit.

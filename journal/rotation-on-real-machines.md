@@ -1,6 +1,6 @@
 # The rotation on real machines
 
-Each question is written before its machines are borrowed.
+Each question is written before its machines are borrowed. [The fourth](#fourth-question-where-does-the-release-stand-beside-its-rivals-and-what-does-a-lost-host-cost-it) has the figures of 0.3, and [what stands in the way](#what-stands-in-the-way).
 
 ## First question: what does a step cost two cores, once nobody keeps step?
 
@@ -235,3 +235,104 @@ To match the limit it would have to need 28. Halving our own code would leave 34
 
 The last tables had no rival, and the data path has changed since one ran. Threads, long inputs and the new judging of paths have never run on 500 hosts, where the trial's processor time is not known either.
 And no host has been destroyed at full traffic since the rotation came. We run the release, the trial and 05218b91 in turn on 256 machines, then destroy one beside a spare, and then run the three on 500.
+
+**The release takes 1.4 to 1.9 floors on 256 hosts, and 2.4 to 2.8 on 500. Every bar is missed, and so is the goal of 1.15, which the trial misses too.**
+Its later steps are about a tenth shorter than those of 05218b91, which is less than two of our own jobs differ by. Its first steps on 256 are no shorter.
+The build is a374fa8b, with one thread a rank. No cell was wrong, and equal steps of both builds gave the same digests. The trial had 32-bit indices, as we do.
+
+| | 256 hosts | bar | 05218b91 | 500 hosts | bar | 05218b91 |
+|---|--:|--:|--:|--:|--:|--:|
+| later steps: the median host's busy core-seconds, over the trial's | 1.49 | 1.2 | 1.68 | 1.85 | 1.3 | 2.30 |
+| later steps: packets a MB | 32 | 30 | 38 | 59 | 35 | 96 |
+| the median of later steps, over the trial's | 1.23 | 1.05 | 1.41 | 1.61 | 1.05 | 1.74 |
+| first steps, over the trial's | 1.13 to 1.32 | 1.05 | 1.17 | 1.61, 1.73 | 1.05 | 1.86 |
+
+### The release on 256 hosts
+
+The job and the limit of 28.3 s are those of the first table. The jobs ran in the order of the rows. F lost a host, so F and B had 255.
+
+| | floors: first step | later ones | later ones: the median host's busy core-seconds | of them in user code |
+|---|--:|--:|--:|--:|
+| A | 1.80 | 1.36, 1.50 | 39.9, 40.2 | 14.8, 15.1 |
+| the trial | 1.46 | 1.32, 1.28 | 27.3, 27.3 | 6.6, 6.7 |
+| 05218b91 | 1.70 | 1.84 | 45.8 | 17.6 |
+| F | 1.65 | 1.91, just after the takeover | 40.6 | 14.9 |
+| B | 1.93 | 1.69, 1.83 | 41.7, 41.2 | 15.3, 15.3 |
+
+| seconds | A: first step | second | third | B: first step | second | third | 05218b91: first step | second |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| **the step** | **51.0** | **38.3** | **42.4** | **54.5** | **47.8** | **51.8** | **48.1** | **52.0** |
+| *when half, 90% and all of the hosts had* | | | | | | | | |
+| the plan | 1.5, 1.6, 1.7 | 1.0, 1.0, 1.0 | 0.9, 0.9, 0.9 | 1.4, 1.5, 1.8 | 0.8, 0.9, 1.0 | 1.0, 1.0, 1.1 | 1.3, 1.4, 1.9 | 0.9, 0.9, 1.0 |
+| sent their first entries | 2.0, 2.3, 5.6 | 1.1, 1.2, 2.7 | 1.0, 1.1, 2.4 | 1.8, 2.7, 7.5 | 1.0, 1.2, 3.4 | 1.1, 1.3, 3.3 | 1.7, 2.6, 5.7 | 0.9, 1.0, 2.4 |
+| **sent their last** | 45, 47, 50 | 31, 34, 38 | 35, 37, 42 | 42, 45, 54 | 33, 35, 47 | 36, 39, 51 | 45, 47, 47 | 46, 51, 52 |
+| merged and stored all | 49, 50, 51 | 37, 38, 38 | 40, 42, 42 | 51, 53, 54 | 46, 47, 48 | 49, 50, 52 | 47, 47, 48 | 50, 52, 52 |
+| *up to the 90%, hosts were* | | | | | | | | |
+| sending at 90% of the link or more | 32% | 45% | 40% | 32% | 36% | 33% | 23% | 18% |
+| else computing, with their cores full | 19% | 13% | 12% | 15% | 12% | 11% | 17% | 12% |
+| else on disk | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| else waiting for partners | 45% | 37% | 43% | 50% | 48% | 51% | 58% | 65% |
+| *core-seconds: the median host; the last to send* | | | | | | | | |
+| our code | 15.0; 30.3 | 14.8; 24.6 | 15.1; 28.6 | 14.8; 19.5 | 15.3; 20.0 | 15.3; 17.1 | 17.2; 30.6 | 17.6; 27.4 |
+| the kernel, for us | 9.8; 15.8 | 4.3; 5.9 | 4.0; 7.6 | 7.7; 12.6 | 4.6; 7.8 | 4.1; 7.0 | 8.5; 13.1 | 5.5; 9.6 |
+| the tunnel and other programs | 23.1; 36.8 | 20.8; 28.7 | 21.1; 28.8 | 22.6; 11.6 | 21.8; 7.5 | 21.8; 5.3 | 22.2; 32.5 | 22.7; 20.4 |
+| stolen | 3.9; 16.3 | 3.1; 9.1 | 3.3; 14.9 | 3.6; **58.3** | 3.5; **54.9** | 3.3; **60.1** | 3.5; 13.8 | 3.8; **43.3** |
+| idle | 49.8; 2.6 | 32.7; 9.2 | 40.3; 4.8 | 59.9; 6.4 | 49.7; 5.2 | 58.9; 14.3 | 44.0; 5.0 | 53.9; 3.1 |
+
+**Why the last were last:** each was a slower machine. In A they ran all code at about half speed. From F's second step on, one or two hosts lost over half of their cores, and that is why B is slower than A.
+No spare was left for them. In later steps half of the hosts have sent all after 1.1 to 1.3 floors, where 05218b91 needs 1.6. In a first step nobody knows the slow receivers yet, and the median host needs 1.4 to 1.6.
+
+**A destroyed host.** In F, one host was destroyed 13 to 15 s into the second step, while a spare waited. All others were refused 11 to 13 s later, under that host's name, and heard it within 0.4 s of each other.
+The spare's ranks had joined after another 2.5 s, and **the next commit came 8.9 s after the refusal**. The bar is 5 s and the fetch, which is 2 s by its size. The first step then read back with its bits,
+and the second gave the digest of B's.
+
+### The release on 500 hosts
+
+One core, 2 ranks and 250 Mbit/s each, with 1e9 cells and a limit of 14.7 s. The jobs ran in the order of the rows.
+
+| | floors: first step | later ones | later ones: the median host's busy core-seconds | packets a MB | the fullest rank, MiB |
+|---|--:|--:|--:|--:|--:|
+| C | 2.83 | 2.49, 2.43 | 15.5, 15.4 | 55 to 60 | 270 |
+| the trial | 1.64 | 1.45, 1.57 | 8.3, 8.4 | 28 | |
+| 05218b91 | 3.05 | 2.62 | 19.2 | 96 to 107 | 267 |
+| D | 2.64 | 2.38 | 15.5 | 55 to 59 | 260 |
+| E, with a budget of 1,200 MiB, and so one pass | 2.65 | [failed](#a-large-budget-on-a-starved-host) | | 37 | 721 |
+
+| seconds | C: first step | second | third | D: first step | second | E: first step |
+|---|--:|--:|--:|--:|--:|--:|
+| **the step** | **41.7** | **36.5** | **35.7** | **38.9** | **35.0** | **39.0** |
+| *when half, 90% and all of the hosts had* | | | | | | |
+| the plan | 1.0, 1.0, 1.3 | 0.6, 0.7, 0.8 | 1.7, 1.7, 1.8 | 0.6, 0.6, 0.7 | 0.5, 0.5, 0.7 | 8.1, 8.1, 8.2 |
+| sent their first entries | 1.6, 2.0, 4.5 | 0.9, 1.3, 2.7 | 1.9, 2.4, 4.1 | 1.1, 1.4, 4.3 | 0.7, 1.1, 2.6 | 8.2, 8.4, 10.1 |
+| **sent their last** | 38, 40, 41 | 32, 33, 36 | 34, 35, 35 | 35, 37, 38 | 27, 29, 35 | 27, 30, 38 |
+| merged and stored all | 36, 38, 41 | 35, 36, 36 | 32, 33, 36 | 34, 36, 39 | 33, 35, 35 | 35, 38, 39 |
+| *up to the 90%, hosts were* | | | | | | |
+| sending at 90% of the link or more | 14% | 17% | 18% | 15% | 19% | 29% |
+| else computing, with their cores full | 24% | 22% | 23% | 25% | 23% | 18% |
+| else on disk | 0 | 0 | 0 | 0 | 0 | 0 |
+| else waiting for partners | 55% | 57% | 51% | 52% | 54% | 35% |
+| *core-seconds: the median host; the last to send* | | | | | | |
+| our code | 4.8; 6.7 | 4.8; 5.4 | 4.9; 4.6 | 4.8; 7.0 | 4.9; 6.1 | 3.5; 6.1 |
+| the kernel, for us | 2.3; 3.0 | 1.3; 1.4 | 1.2; 1.2 | 2.2; 3.3 | 1.3; 2.3 | 3.5; 5.7 |
+| the tunnel and other programs | 10.1; 13.4 | 9.4; 9.7 | 9.3; 9.0 | 9.7; 13.9 | 9.3; 11.7 | 8.5; 13.3 |
+| stolen | 3.5; 9.5 | 3.2; **18.4** | 3.3; **16.4** | 3.8; **12.6** | 3.2; **13.8** | 2.6; **12.8** |
+| idle | 20.8; 9.3 | 17.8; 1.5 | 16.8; 4.6 | 18.3; 1.8 | 16.0; 0.9 | 20.4; 1.1 |
+
+**Why the last were last:** they lost a quarter to a half of their one core. The usual host needs more core-seconds than the limit has seconds, so a host with half a core needs over two floors.
+
+E asks what [the five passes](#windows-of-hosts-never-ran) cost. With one, a third of the packets go, and the median host sends all within 19 s of the plan, where it took 34 to 37.
+The step is no shorter. The plan came only after 8 s, because the slowest host sampled for that long, with most of its time in the kernel, which we take for fresh pages. And the last host was as busy as ever.
+
+### A large budget on a starved host
+
+E's second step failed twice, each time after 26 s, and its time ran out. Both errors named one host as *unreachable*, which was alive. It had lost 55 to 70% of its core, and its link was full of incoming entries.
+Its tunnel took most of the rest, which left each of its ranks about a twentieth of a core. The first step read back with its bits.
+We guess that the larger room admits more than such a host can unpack, so that its own packets are lost. We have no logs of it, and did not run 05218b91 so. It never happened with the default budget.
+
+### What stands in the way
+
+| bar | the measurement | what was tried | what is left to try |
+|---|---|---|---|
+| The step | The worst host is hardly idle, in every table of this page. On 256, 1.15 floors are 65 core-seconds. A's worst host was busy for 59 to 83, and 9 to 16 more were stolen. B's had under half of its cores. | [Weights](weights.md), which cannot move a host's own writes; [replacing hosts](replacing-slow-hosts.md), which helps only while the same ones stay slow | Shedding within a step, for first steps. Less processor time, for the rest. |
+| Processor time | Our code takes 15 core-seconds to the trial's 6.6, and [no function has over a fifth of that](#where-a-usual-hosts-time-goes-now). The tunnel takes 21 more. | [Batches of events](fewer-wakings.md), [stores straight to pages](straight-to-pages.md), fetching lines ahead | One process a host, as the trial has; tiles only at the gateway, which we calculate at a tenth of the time |
+| Packets | 32 on 256 hosts, where an ask costs 3. On 500, each of five passes visits every peer, and one pass has 37. | [Windows of hosts by force](#windows-of-hosts-never-ran), which were no faster | A plan that deals hot ranges to neighbouring hosts; bulk without asks |
