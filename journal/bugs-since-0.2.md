@@ -148,6 +148,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [Spares that a resuming job had asked for shut out most of its voters](bug-late-heirs-oust-the-voters.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
 - [Open: no spare takes over if rank 0's host dies while a drained rank has two processes](bug-jammed-voters-grant-no-lease.md)
+- [Open: two starts of rank 0 in one instant never settle](bug-two-starts-in-one-instant.md)
 - [A spare did not end with its job, since one of its ranks had loaded too late](bug-late-rank-outlives-the-close.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
 - [A launcher deleted a store that the job then demanded](bug-launcher-deletes-first-store.md)

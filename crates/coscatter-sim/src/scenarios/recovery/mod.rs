@@ -3,6 +3,7 @@
 
 mod aliases;
 mod backups;
+mod close_starts;
 mod closes;
 mod copies;
 mod doubts;
