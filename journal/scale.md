@@ -175,3 +175,23 @@ So a step would take about 1.23 times its floor, against 1.16, if the plan were 
    time with 256 hosts (`perf`, 1,024 ranks), and grows with H. Cured since: a turn looks only at the links that stir.
 4. **Small parcels.** Beyond 6,144 hosts the credit's floor of 4 KiB outgrows its share. Before that, a third stage
    (hosts in groups) or fewer sweeps would pay.
+
+## With the rotation: 1,000 hosts and 16,384 ranks
+
+The simulator runs 1,000 hosts of two ranks in `tests/counts.rs`, and has run [4,096 ranks on 32 hosts](full-hosts.md#4096-ranks-on-32-hosts), but only with small inputs. It cannot hold 16,384 ranks: each knows of every other, and 2,000 take 10 to 13 GB.
+The mirror runs one host's data path with the full input, beside any number of pretend hosts. These are its counts for a storm at a374fa8b. The machine was too busy for times.
+
+```sh
+HOSTS=2048 LINK=slow STEPS=1 cargo test --release -p coscatter-data --lib report_mirrored_host -- --ignored --nocapture
+```
+
+| hosts of 8 ranks | 256 | 1,000 | 2,048 |
+|---|--:|--:|--:|
+| passes over the input | 5 | 6 | 8 |
+| a host's entries, MB | 1,606 | 1,778 | 1,885 |
+| its messages of entries; about room | 2,293; 2,550 | 5,991; 11,980 | 30,625; 61,188 |
+| the mean message of entries, kB | 700 | 297 | 62 |
+
+Every step finished. **What gives way first is the length of a message.** The bytes grow by a sixth, and the messages twentyfold. On [500 real hosts](rotation-on-real-machines.md#the-release-on-500-hosts),
+turns of 175 kB already took twice the trial's packets, and the tunnel's time for them set the step. The mirror's plan is simpler than a real one, so real messages may be shorter still.
+The cure would be a third stage, with hosts in groups. The summary's cap and the tables that grow with the ranks, listed above, come next; the mirror does not show them.
