@@ -119,7 +119,7 @@ def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
     release = store.parent.name
     store, out = shutil.copytree(store.parent, tmp_path / "store"), tmp_path / "out.npy"
     boxes = ["--box=0:4,0:30", "--box=4:7,0:30", "--box=7:10,0:30"]
-    if not release.startswith(("state-5", "state-6")):
+    if not release.startswith(("state-5", "state-6", "state-7", "0.3")):
         # Their last commit is only in the logs, and an older one of its tag must not pass for it.
         assert "may have committed" in export([store], max(answers), out, succeeds=False)
         del answers[max(answers)]
@@ -129,7 +129,7 @@ def test_the_stores_of_earlier_releases_give_what_those_read(store, tmp_path):
             dtype = {"2": "f4", "3": "i8", "4": "u4"}.get(tag, "f8")
             exported = np.load(out).T if tag == "4" else np.load(out)  # It was read column by column.
             assert exported.tobytes() == np.array(values, dtype).tobytes(), tag
-    if "4" in answers and not release.startswith("state-6"):
+    if "4" in answers and not release.startswith(("state-6", "state-7", "0.3")):
         assert "give its --shape" in export([store], 4, out, succeeds=False)
         assert "another layout" in export([store], 4, out, "--shape=10,30", "--parts=1,3", succeeds=False)
     assert len(answers) >= 2

@@ -9,6 +9,7 @@ use coscatter::{Config, Layout, Max, Min, Op, Or, Order, Round, Sum, World, rest
 use coscatter_base::codec::{checksum, decode, encode};
 use coscatter_base::{Location, Subarray};
 use coscatter_control::history::state::Origin;
+use coscatter_control::last_location;
 use coscatter_core::Label;
 use std::collections::BTreeMap;
 use std::fs;
@@ -27,6 +28,8 @@ pub const RELEASED: [&str; 5] = [
     "state-5-block-5-job-1",
     "state-6-block-6-job-1",
 ];
+/// The releases of the present format, which have fixtures only in `crashed`: 05218b91, and this one.
+pub const OF_THIS_FORMAT: [&str; 2] = ["state-7-block-6-job-1", "0.3.0"];
 /// A format between two releases.
 const UNRELEASED: &str = "state-3-block-3-job-1";
 
@@ -84,6 +87,28 @@ pub fn put_in_place(root: &Path) {
             slot[16..20].copy_from_slice(&sum.to_le_bytes());
         }
         fs::File::options().write(true).open(&path).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
+}
+
+/// The same for states of the present format, which a later start replaces by its own. So call it once, on a new copy.
+pub fn put_present_in_place(root: &Path) {
+    let end_of = |slot: &[u8]| 40 + u32::from_le_bytes(slot[20..24].try_into().unwrap()) as usize;
+    let location = |slot: &[u8]| last_location(&slot[40..end_of(slot)]).unwrap();
+    let machine = location(&new_stores()[Path::new("rank-0/state")]).machine;
+    for store in entries(root) {
+        let (mut bytes, inode) = (fs::read(store.join("state")).unwrap(), store.metadata().unwrap().ino());
+        for slot in bytes.chunks_mut(64 << 10) {
+            let (saved, end) = (location(slot), end_of(slot));
+            let (old, new) =
+                (encode(&saved), encode(&Location { machine, boot: None, inode, born: None, ..saved }));
+            let at = slot[..end].windows(old.len()).rposition(|it| it == old).unwrap();
+            let mut body = [&slot[20..at], &new, &slot[at + old.len()..end]].concat();
+            let length = body.len() as u32 - 20;
+            body[..4].copy_from_slice(&length.to_le_bytes());
+            slot[16..20].copy_from_slice(&checksum(&body).to_le_bytes());
+            slot[20..][..body.len()].copy_from_slice(&body);
+        }
+        fs::write(store.join("state"), bytes).unwrap();
     }
 }
 

@@ -3,7 +3,10 @@
 //! `tests/stores/crashed/writer.rs` has the program that they ran: three lives on three hosts, with a close, failed
 //! rounds and every kind of layout.
 
-use crate::formats::{Contents, RELEASED, contents, copy_of, fixtures, labels, put_in_place, write};
+use crate::formats::{
+    Contents, OF_THIS_FORMAT, RELEASED, contents, copy_of, fixtures, labels, put_in_place,
+    put_present_in_place, write,
+};
 use crate::harness::hang::KILL_AT;
 use crate::harness::threads::{configs, each, job_with};
 use coscatter::{
@@ -12,6 +15,7 @@ use coscatter::{
 };
 use std::fmt::Debug;
 use std::io::Read;
+use std::iter::repeat;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -29,7 +33,16 @@ fn fixture(release: &str) -> PathBuf {
 }
 
 fn stores(release: &str) -> TempDir {
-    copy_of(&contents(&fixture(release)))
+    let root = copy_of(&contents(&fixture(release)));
+    if OF_THIS_FORMAT.contains(&release) {
+        put_present_in_place(root.path());
+    }
+    root
+}
+
+/// Also those whose stores need no upgrade.
+fn all_releases() -> Vec<&'static str> {
+    [&RELEASED[..], &OF_THIS_FORMAT].concat()
 }
 
 fn on(root: &Path) -> impl Fn(&mut Config) {
@@ -105,7 +118,7 @@ fn assert_nothing_is_set_aside(root: &Path) {
 
 #[test]
 fn the_job_of_each_release_goes_on_until_its_old_rounds_have_expired() {
-    each(RELEASED.into(), |release| {
+    each(all_releases(), |release| {
         let root = stores(release);
         for kept in (0..=6).rev() {
             job_with(SHAPE, on(root.path()), |world| {
@@ -121,7 +134,7 @@ fn the_job_of_each_release_goes_on_until_its_old_rounds_have_expired() {
 
 #[test]
 fn failures_and_closes_keep_their_outcomes() {
-    for release in RELEASED {
+    for release in all_releases() {
         job_with(SHAPE, on(stores(release).path()), |world| {
             let outcome = |round: u64| world.outcome(Round(round), None);
             let last_life = world.kept().into_iter().rfind(|commit| commit.tag == 1).unwrap().round.0;
@@ -140,8 +153,8 @@ fn failures_and_closes_keep_their_outcomes() {
 
 #[test]
 fn a_sum_opens_as_complex_if_it_was_so_or_its_release_could_not_tell() {
-    let expected = [[false, false], [false, false], [true, true], [false, true], [false, true]];
-    for (release, expected) in RELEASED.into_iter().zip(expected) {
+    let expected = [[false, false], [false, false], [true, true]].into_iter().chain(repeat([false, true]));
+    for (release, expected) in all_releases().into_iter().zip(expected) {
         job_with(SHAPE, on(stores(release).path()), |world| {
             let open = |round, cells| {
                 world.open_items::<f64>(round, &Layout::blocks(cells, 3), Item::Complex(Type::F64)).is_ok()
@@ -362,7 +375,7 @@ fn stores_of_a_release_resume_on_a_disk_with_no_room() {
 
 #[test]
 fn the_job_of_each_release_resumes_on_fewer_ranks_and_on_more() {
-    each(RELEASED.into(), |release| {
+    each(all_releases(), |release| {
         for shapes in [[&[1, 1][..], &[2, 3]], [&[2, 2], &[1]]] {
             let root = stores(release);
             shapes.into_iter().for_each(|shape| resize(root.path(), release, shape));

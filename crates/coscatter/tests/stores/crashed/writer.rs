@@ -2,6 +2,7 @@
 //!
 //! It ran as `writer FOLDER 3 300 LIFE` for the lives 1, 2 and 3, with `--cfg names` from format 2 on, `--cfg grids`
 //! from 4 and `--cfg marks` from 5. The second life closes, and the others crash. `answers` has what the last one read.
+//! From 0.3 on, first write `fixture` into `FOLDER/job-id`, and keep only `answers` and the ranks' folders.
 
 use coscatter::*;
 use std::fmt::Write;
