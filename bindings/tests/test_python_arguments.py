@@ -477,3 +477,8 @@ def test_dropped_rounds_are_not_refused_because_another_rank_is_slow():
             assert world.scatter(grid, "sum", [0], [1.0]).round == 10
     """
     run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)
+
+
+def test_a_layout_beyond_64_bits_is_told_the_limit():
+    with pytest.raises(UsageError, match=r"below 99% of 2\^63"):
+        Layout.blocks(2**64, 4)

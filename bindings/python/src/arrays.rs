@@ -29,15 +29,16 @@ impl<'py> Array<'py> {
     pub fn new(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Array<'py>> {
         let array = require(&unmasked(given, name)?)?;
         let Some(item) = item_of(&array.dtype()) else {
-            let found = shown(&array.dtype())?;
-            let remedy = if array.dtype().has_fields() {
-                "coscatter.located for minloc and maxloc, and otherwise one plain array for each field"
+            // A fault's text is cut short, and a dtype with fields could push the remedy out of it.
+            return Err(usage(if array.dtype().has_fields() {
+                format!(
+                    "{name} has a dtype with fields; use one plain array for each, \
+                     coscatter.located for minloc and maxloc, or exchange to send records"
+                )
             } else {
-                "astype"
-            };
-            return Err(usage(format!(
-                "{name} has dtype {found}, not a native one of 32 or 64 bits; use {remedy}"
-            )));
+                let found = shown(&array.dtype())?;
+                format!("{name} has dtype {found}, not a native one of 32 or 64 bits; use astype")
+            }));
         };
         let shape = array.shape().to_vec();
         let array = match item {

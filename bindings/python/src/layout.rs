@@ -44,7 +44,12 @@ impl Layout {
     /// Blocks of ceil(cells / ranks) cells. A cell holds `components` values under its one index.
     #[staticmethod]
     #[pyo3(signature = (cells, ranks, components = 1))]
-    fn blocks(cells: u64, ranks: usize, components: u32) -> PyResult<Layout> {
+    fn blocks(cells: u128, ranks: usize, components: u32) -> PyResult<Layout> {
+        let Ok(cells) = u64::try_from(cells) else {
+            return Err(usage(format!(
+                "an array cannot have {cells} cells; its values must stay below 99% of 2^63"
+            )));
+        };
         if ranks > coscatter::Layout::MAX_RANKS {
             return Err(usage(format!("a job cannot have {ranks} ranks; cells come first, then ranks")));
         }

@@ -108,6 +108,7 @@ def an_operation_that_does_not_suit_one_ranks_values_fails_on_all(world):
         ("minloc", [1.0], {}, "needs located values"),
         ("min", pair, {}, "only a MinLoc"),
         ("minloc", np.zeros(1, "f8,i4"), {}, "coscatter.located"),
+        ("sum", np.zeros(1, "f8,f8,i8"), {}, "exchange to send records"),
     ]:
         with pytest.raises(RoundFailed, match=words) as failure:
             if world.rank == world.size - 1:
