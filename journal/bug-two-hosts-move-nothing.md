@@ -21,7 +21,7 @@ from Python. The figures are processor time for a round, the median of three, on
 | 4e6 into 5e5 | `direct` | 16 | 17 ms | 42 ms | 171 ms |
 | | `adaptive`, which moves most | 1.1 | 6 ms | 35 ms | 172 ms |
 
-So moving would even out the count of entries, but take at most a tenth from the busiest rank, for up to two fifths more work in all. settings.md gives the limit. The brief's "no more than its share" is still not met there, so
+So moving would even out the count of entries, but take at most a tenth from the busiest rank, for up to two fifths more work in all. settings.md gives the limit. The aim of "no more than its share" is still not met there, so
 `known_issue_on_one_host_an_owner_merges_all_of_a_hot_block_whose_cells_hardly_repeat` is expected to fail.
 
 **Cost.** On two hosts, a relieved block's entries are packed, and rounds with moves take more fresh pages. Weights never moved anything there, and are now reported as 1.

@@ -1,6 +1,6 @@
 # The chaos test
 
-**The problem.** The simulator and the library's own tests were written by people who knew the code, and so share
+**The problem.** The simulator and the library's own tests were written with knowledge of the code, and so share
 its assumptions. This test was written from the documents and the API alone. [PROMISES.md](../tests/chaos/PROMISES.md)
 came first, and the checker from it. All times below are from a shared machine with 32 cores, and are noisy.
 

@@ -21,7 +21,7 @@ A parent's messages were no trouble: at 1,000 hosts it sent 78 frames in an empt
 Neighbouring ranks have like counts, and their differences take under a byte each where varints took two or three. That alone took 257 kB off the busiest link at 10,000 writes, and at 256 hosts took it from 1.11 means to 1.08.
 What is left is probably the summaries, whose sum grows as the root of the arity; I did not break it down.
 
-By calculation the excess is 4 ms of a link of 250 Mbit/s, and the third level costs four hops. Which is dearer depends on real hosts' hops. The brief asks that no link take more than its share, so the limit stayed and the tree gave way.
+By calculation the excess is 4 ms of a link of 250 Mbit/s, and the third level costs four hops. Which is dearer depends on real hosts' hops. The aim is that no link take more than its share, so the limit stayed and the tree gave way.
 
 ## One level for up to 17 hosts
 

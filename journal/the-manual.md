@@ -3,7 +3,7 @@
 **Decision.** The manual says only what most users need, in whole sentences and with an example before each rule. What few need is moved
 beside the code that it describes: to a reference in the crate's documentation, to each command's `--help`, and to the first lines of each benchmark.
 
-The problem: the user documents had 37,000 words on 18 pages. A new user who read an earlier README said that it read like a library that loses data.
+The problem: the user documents had 37,000 words on 18 pages. A model that read an earlier README as a new user said that it read like a library that loses data.
 Each fix had added its corner case to the page that a beginner reads, often in words that only the code used.
 
 | option | for | against | |

@@ -50,7 +50,7 @@ The disks and the survivor are the same in both. To fail the round breaks promis
 | every yes | 3 | no | none |
 | every yes | 3 | yes | **found** |
 
-An unstored scatter is a scatter, of which the brief says that it commits everywhere or is reported failed everywhere. So the sync stays.
+An unstored scatter is a scatter, of which promise 4 says that it commits everywhere or is reported failed everywhere. So the sync stays.
 
 ## What is left to try
 
