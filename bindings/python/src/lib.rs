@@ -55,9 +55,11 @@ mod _native {
         world::World,
     };
 
-    /// NumPy's interface is loaded at its first use, which parses a version and so raises the *inexact* flag.
     #[pymodule_init]
-    fn load_numpy(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+    fn prepare(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        #[cfg(not(target_arch = "arm"))]
+        crate::thread_exit::install();
+        // NumPy's interface is loaded at its first use, which parses a version and so raises the *inexact* flag.
         coscatter::with_default_floats(|| drop(numpy::dtype::<f64>(module.py())));
         Ok(())
     }

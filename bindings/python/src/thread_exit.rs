@@ -4,27 +4,38 @@
 //! code, so the one place that sees them all is the *personality routine*, which the unwinder asks before it touches a frame.
 
 use std::ffi::{c_int, c_void};
+use std::hint::black_box;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 /// `_UA_FORCE_UNWIND` of the Itanium ABI, which all targets but 32-bit ARM follow.
 const FORCE_UNWIND: c_int = 8;
 
-// Should a compiler name its routine otherwise, nothing is wrapped, and the module still loads.
-std::arch::global_asm!(".weak __real_rust_eh_personality");
+type Personality = unsafe extern "C" fn(c_int, c_int, u64, *mut c_void, *mut c_void) -> c_int;
+
+// Should a compiler name its routine otherwise, nothing is replaced, and the module still loads.
+std::arch::global_asm!(".weak DW.ref.rust_eh_personality");
 
 unsafe extern "C" {
-    fn __real_rust_eh_personality(
-        version: c_int,
-        actions: c_int,
-        class: u64,
-        exception: *mut c_void,
-        context: *mut c_void,
-    ) -> c_int;
+    /// The word in which the unwinder finds the routine for this module's frames, and for no others.
+    /// The linker's `--wrap` would not do: GNU ld passes over references within one object, and LTO makes only one.
+    #[link_name = "DW.ref.rust_eh_personality"]
+    static mut IN_USE: Personality;
 }
 
-/// `build.rs` has the linker put this in the place of Rust's own, in this module alone.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __wrap_rust_eh_personality(
+static RUSTS_OWN: OnceLock<Personality> = OnceLock::new();
+
+/// Puts [`park_if_forced`] in the place of Rust's routine. The import calls this, before any other code of the module runs.
+pub(crate) fn install() {
+    // The compiler would take the address of a static for non-null.
+    let in_use = black_box(&raw mut IN_USE);
+    if !in_use.is_null() {
+        // SAFETY: the word lies in the module's writable data, and no other thread is in its code yet.
+        RUSTS_OWN.get_or_init(|| unsafe { in_use.replace(park_if_forced) });
+    }
+}
+
+unsafe extern "C" fn park_if_forced(
     version: c_int,
     actions: c_int,
     class: u64,
@@ -37,5 +48,5 @@ unsafe extern "C" fn __wrap_rust_eh_personality(
         }
     }
     // SAFETY: the unwinder's arguments go to the routine that they were meant for.
-    unsafe { __real_rust_eh_personality(version, actions, class, exception, context) }
+    unsafe { RUSTS_OWN.wait()(version, actions, class, exception, context) }
 }
