@@ -69,6 +69,7 @@ impl<T: Element> Lookup<'_, T> {
     }
 
     /// A value takes a search for its span, then its bitmap or a search of its list, and then its page.
+    #[inline(never)] // Its frame is large, and the caller's stack may be small.
     fn for_each_in(
         &self,
         Directory { starts, spans }: &Directory,

@@ -226,6 +226,7 @@ impl<T: Element> Read<'_, T> {
     }
 
     /// Reads those cells of a piece that are this rank's. The others, if they lie in the band, go to `repeats`, or else into batches.
+    #[inline(never)] // Its frame is large, and the caller's stack may be small.
     fn sift(
         &mut self,
         (piece, band): (Range<usize>, &Range<u64>),
@@ -236,7 +237,9 @@ impl<T: Element> Read<'_, T> {
         let (width, numbers) = (self.out.width, &mut [0; PIECE][..piece.len()]);
         self.indices.number(piece.start, numbers).map_err(|it| self.result.unfit(it))?;
         // Whose a cell is can be a coin toss, so there is no branch.
-        let ([mut mine, mut others], mut counts) = ([[0_u32; PIECE]; 2], [0; 2]);
+        let mut mine = [0_u32; PIECE];
+        let mut others = [0_u32; PIECE];
+        let mut counts = [0; 2];
         for (nth, &cell) in numbers.iter().enumerate() {
             let is_own = cell.wrapping_sub(block.start) < block.end - block.start;
             let is_wanted = cell.wrapping_sub(band.start) < band.end - band.start;
