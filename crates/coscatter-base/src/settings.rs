@@ -158,8 +158,8 @@ impl JobConfig {
     /// The code can make more resident than the pool gives up for it, so budgets up to 24 MiB pay so much more, from every share.
     pub const RESERVED_BYTES: u64 = 5 << 20;
 
-    /// What the memory bound adds for the rest of the code. A shared library has about 15 MB, which the least budget can't hold.
-    pub const CODE_BYTES: u64 = 11 << 20;
+    /// What the memory bound adds for the rest of the code. A shared library has about 12 MB, which the least budget can't hold.
+    pub const CODE_BYTES: u64 = 7 << 20;
 
     /// The first setting in which two ranks differ, as each has it.
     pub fn difference(&self, other: &JobConfig) -> Option<[String; 2]> {

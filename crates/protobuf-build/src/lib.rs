@@ -2,6 +2,7 @@
 //!
 //! That crate runs the machine's `protoc`, and panics if `PROTOC` names any version but 3. This one parses in Rust.
 
+use protobuf_codegen_pure::{Codegen, Customize};
 use std::path::PathBuf;
 
 /// Turns `eraftpb.proto` into the module that `raft-proto` includes.
@@ -35,10 +36,12 @@ impl Builder {
     pub fn generate(self) {
         let out = PathBuf::from(std::env::var_os("OUT_DIR").expect("Cargo sets it")).join("protos");
         std::fs::create_dir_all(&out).expect("cannot write to OUT_DIR");
-        protobuf_codegen_pure::Codegen::new()
+        // The lite runtime has no reflection, whose code would be part of the memory bound.
+        let options = Customize { gen_mod_rs: Some(true), lite_runtime: Some(true), ..Default::default() };
+        Codegen::new()
             .include(&self.folder)
             .input(self.folder.join("eraftpb.proto"))
-            .customize(protobuf_codegen_pure::Customize { gen_mod_rs: Some(true), ..Default::default() })
+            .customize(options)
             .out_dir(out)
             .run()
             .expect("cannot generate raft's messages");

@@ -68,6 +68,7 @@ pub(crate) fn renew_reserve() {
 
 impl Heaps {
     /// Counts an allocation that has changed its size from one to another, and purges if that is due.
+    #[inline]
     fn count(&mut self, old_bytes: usize, bytes: usize) {
         let [old_bytes, bytes] = [old_bytes, bytes].map(|it| if it < RETURNED_BYTES { it } else { 0 });
         self.idle_bytes = (self.idle_bytes + old_bytes).saturating_sub(bytes);

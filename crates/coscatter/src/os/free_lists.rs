@@ -75,6 +75,7 @@ impl FreeLists {
         self.heads.iter().all(|(head, _)| head.is_none())
     }
 
+    #[inline]
     pub(super) fn pop(&mut self, class: Class) -> Link {
         let (head, bytes) = &mut self.heads[class.0];
         let chunk = (*head)?;
@@ -89,6 +90,7 @@ impl FreeLists {
     ///
     /// # Safety
     /// `chunk` has the class's size, is aligned for a pointer, and is no longer used.
+    #[inline]
     pub(super) unsafe fn push(&mut self, class: Class, chunk: *mut u8) -> bool {
         let (head, bytes) = &mut self.heads[class.0];
         let has_room = *bytes + class.bytes() <= LIST_BYTES;

@@ -26,6 +26,7 @@ impl Bitmap {
     }
 
     /// From the `first` bit on, which begins a word, clears each whose mark is not the `kept` one.
+    #[inline]
     pub fn keep(&mut self, first: usize, marks: &[u64], kept: u64) {
         coscatter_os::cpu::at_full_speed(
             #[inline(always)]

@@ -65,6 +65,7 @@ impl Mesh {
     }
 
     /// How far a corner lies from the first, along each axis.
+    #[inline]
     pub fn steps(&self, corner: usize) -> [usize; AXES] {
         let [slow, middle, fast] = match self.cloud {
             Cloud::Nearest => [0; AXES],
@@ -157,6 +158,7 @@ impl Clouds {
     }
 
     /// Takes some of the `particles`, in a row.
+    #[inline]
     pub fn load(&mut self, mesh: &Mesh, positions: Values, particles: Range<usize>) -> Result<(), String> {
         let dimensions = mesh.layout.dimensions();
         let range = particles.start * dimensions..particles.end * dimensions;
@@ -173,6 +175,7 @@ impl Clouds {
     }
 
     /// The same for any few of them.
+    #[inline]
     pub fn load_picked(&mut self, mesh: &Mesh, positions: Values, particles: &[usize]) -> Result<(), String> {
         let dimensions = mesh.layout.dimensions();
         match positions {
@@ -183,6 +186,7 @@ impl Clouds {
         self.spread(mesh, particles.len(), &|nth| particles[nth])
     }
 
+    #[inline]
     fn spread(&mut self, mesh: &Mesh, count: usize, particle: &dyn Fn(usize) -> usize) -> Result<(), String> {
         let numbers = count * mesh.layout.dimensions();
         let are_usual = at_full_speed(
@@ -258,6 +262,7 @@ impl Clouds {
     }
 
     /// Each particle's share of a corner: the product of its factors, from the first axis to the last.
+    #[inline]
     pub fn shares(&self, mesh: &Mesh, corner: usize, out: &mut Shares) {
         #[inline(always)]
         fn of<const D: usize>(factors: [&[f64; AXES * BATCH]; AXES], out: &mut [f64]) {
@@ -278,6 +283,7 @@ impl Clouds {
     }
 
     /// Puts the indices of each particle's corner in `out`, behind those of so many `earlier` cells.
+    #[inline]
     pub fn cells(&self, mesh: &Mesh, corner: usize, (out, earlier): (&mut Indices, usize)) {
         /// Whole particles in any dimensions, and whole vectors.
         const GROUP: usize = 24;
@@ -309,6 +315,7 @@ impl Clouds {
     }
 
     /// Which of the `cells` of a corner are the layout's. Any other is an error, unless it is skipped or its share is 0.
+    #[inline]
     pub fn judge(
         &self,
         mesh: &Mesh,

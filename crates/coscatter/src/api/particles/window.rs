@@ -47,6 +47,7 @@ impl Window {
     }
 
     /// Where the first corner of each cloud of this `width` lies, if the window begins at `origin`. Or else [`ABSENT`].
+    #[inline]
     pub fn locate(&self, clouds: &Clouds, (width, origin): (usize, u64), out: &mut [u64]) {
         #[inline(always)]
         fn each<const D: usize>(

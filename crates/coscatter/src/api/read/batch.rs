@@ -36,6 +36,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Adds some `cells`, with the heads of their chains.
+    #[inline]
     pub fn add(&mut self, layout: &Layout, cells: &[u64], heads: &[u32]) -> Result<(), TryReserveError> {
         // Blocks are usually of one size, so a multiplication guesses the owner, and a search is rare.
         let reciprocal = u64::MAX / layout.cells().div_ceil(layout.ranks() as u64).max(1);

@@ -85,11 +85,13 @@ pub(super) struct Indices<'a> {
 
 impl Indices<'_> {
     /// The cells at consecutive positions.
+    #[inline]
     pub fn number(&self, position: usize, out: &mut [u64]) -> Result<(), BadInput> {
         self.layout.number(self.cells, self.first_index, self.first + position, out)
     }
 
     /// The cells at any `positions`, of which there are at most [`LANES`].
+    #[inline]
     fn number_at(&self, positions: &[u32], out: &mut [u64]) -> Result<(), BadInput> {
         let numbered = match self.cells {
             Cells::U32(all) => self.pick(all, |it| Cells::U32(it), positions, out),
