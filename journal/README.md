@@ -216,6 +216,7 @@ The decisions on these pages stand, though a later page may have refined one.
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
+| [code-in-the-bound](code-in-the-bound.md) | How does the code fit the memory bound, and what does a control group count? |
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Why did tests with real processes fail on a busy machine, and why did a commit come 15 s after a pause? |
 | [tests-that-hang-on-chance](tests-that-hang-on-chance.md) | Why does one byte more in a message turn a simulated test red, and what gave those tests more margin? |

@@ -1,5 +1,7 @@
 # Build times, and the order of the checks
 
+A release has since gone back to fat LTO: see [code-in-the-bound](code-in-the-bound.md).
+
 **Decision.** A release is compiled at level 3 throughout and linked with thin LTO, and the memory bound grows by 5 MiB for its code.
 `cargo xtask test` builds first, then runs the steps that have timeouts one after another, each with its tests side by side, and gives idle cores to the simulator.
 

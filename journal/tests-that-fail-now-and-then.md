@@ -122,7 +122,7 @@ Whether a kill meets a step is up to the machine, and 22 scenes, 7 planted bugs 
 ## The memory bound, again
 
 With a budget of 8,300 KiB the margin was once 1,155 KiB. The shared library has since grown from about 14 to 15.2 MB, and ranks came within 31 KiB of the bound with one thread, and passed it by 17 with six.
-No part of the code is large: the two sets of vector kernels take 0.56 MB each, and no other function over 0.23. So `CODE_BYTES` rose from 9 to 11 MiB. That weakens promise 15, and every test of it, by 2 MiB.
+No part of the code is large: the two sets of vector kernels take 0.56 MB each, and no other function over 0.23. So `CODE_BYTES` rose from 9 to 11 MiB. That weakens promise 15, and every test of it, by 2 MiB. [Smaller code](code-in-the-bound.md) has since brought the 7 MiB back.
 
 ## Changed before they failed
 
