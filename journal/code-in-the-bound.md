@@ -61,7 +61,8 @@ Five runs of each in turn, on those four cores, show no difference, and could sh
 | on 2x2 with fast links | 13.6, 14.2, 12.1, 11.2, 13.5 | 14.0, 13.3, 12.3, 12.9, 13.2 |
 | a tiny round on 2x2, µs | 258, 309, 334, 450, 270 | 358, 565, 309, 264, 280 |
 
-A clean build of both libraries and the command took 9 minutes on those cores, and 23 minutes of processor time. About 4 minutes of that are links, which more cores do not shorten.
+A clean build of both libraries and the command took 9 minutes on those cores, and 23 minutes of processor time. Each link takes one core for 280 to 350 s, where a thin one took 110 to 170 on 32 cores.
+So CI links the library, the command and the simulator in one call of Cargo, where they overlap.
 
 ## Python's threads at exit
 

@@ -93,7 +93,7 @@ fn build_debug(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "cargo build --locked -p coscatter-c -p coscatter-cli -p coscatter-python").run()?)
 }
 
-pub fn build_release(sh: &Shell) -> Result<()> {
+fn build_release(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?)
 }
 

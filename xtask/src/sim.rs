@@ -18,15 +18,15 @@ pub fn run(sh: &Shell, Args { options }: Args) -> Result<()> {
 /// With the command among the packages, the dependencies have the features that `cargo xtask install` gives them,
 /// and are compiled once.
 const RELEASE_TEST: &str =
-    "test --locked --release -p coscatter-c -p coscatter-cli -p coscatter-sim --test simulator";
+    "--locked --release -p coscatter-c -p coscatter-cli -p coscatter-sim --test simulator";
 
+/// Also builds the library and the command. Each link takes one core for minutes, and within one call they overlap.
 pub fn build_release(sh: &Shell) -> Result<()> {
-    crate::install::build_release(sh)?;
-    Ok(sh.cmd("cargo").args(RELEASE_TEST.split(' ')).arg("--no-run").run()?)
+    Ok(sh.cmd("cargo").args(["build", "--lib", "--bins"]).args(RELEASE_TEST.split(' ')).run()?)
 }
 
 pub fn test_release(sh: &Shell) -> Result<()> {
-    Ok(sh.cmd("cargo").args(RELEASE_TEST.split(' ')).arg("release_build").run()?)
+    Ok(sh.cmd("cargo").arg("test").args(RELEASE_TEST.split(' ')).arg("release_build").run()?)
 }
 
 /// The share that every change must pass: always the first seeds, and more of them on more cores.
