@@ -7,7 +7,9 @@ use crate::net::MemberInfos;
 use crate::scenario::FaultMix;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
-use coscatter_base::{CommitState, Finish, MemberInfo, Remedy, Resumption, Roster, Round, SlowHost, mix};
+use coscatter_base::{
+    CommitState, Fault, Finish, MemberInfo, Remedy, Resumption, Roster, Round, SlowHost, mix,
+};
 use coscatter_core::node::{Answer, Notice, Request};
 use std::sync::Arc;
 
@@ -61,7 +63,9 @@ impl Job {
                         resumes_from == Some(state.last_commit()) || is_stale,
                         "promise 36: the program could not resume from where {moving}"
                     );
-                    self.judge.any_restart = true;
+                    let topology = process.roster.as_ref().expect("a roster comes first").topology();
+                    let ranks = topology.members(topology.host(moving.rank)).iter().take(Fault::MAX_LISTED);
+                    self.judge.rehearsals.insert(moving.round, ranks.copied().collect());
                 }
                 process.slow_hosts = all;
             }

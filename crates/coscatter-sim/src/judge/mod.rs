@@ -103,9 +103,11 @@ pub struct Judge {
     restarts_without_disks: BTreeSet<Round>,
     /// At some time, more voters' disks were lost than the log tolerates.
     has_outlived_log: bool,
-    /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted or rehearsed that.
+    /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
     pub bad_disks: BTreeSet<Rank>,
-    pub any_restart: bool,
+    any_restart: bool,
+    /// The rounds that have been held for the move of a slow host, each with that host's ranks.
+    pub rehearsals: BTreeMap<Round, Vec<Rank>>,
     /// Ranks that no failure may name as unreachable: those on the side of a partition that has most voters.
     pub blameless: BTreeSet<Rank>,
     /// How many commits and failures have been seen, and how many of the commits were after all restarts.
@@ -155,6 +157,7 @@ impl Judge {
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
             any_restart: false,
+            rehearsals: BTreeMap::new(),
             blameless: BTreeSet::new(),
             commits: 0,
             failures: 0,
@@ -482,6 +485,7 @@ impl Judge {
             Fault::Unreachable { rank } => {
                 self.scenario.fault_mix != FaultMix::Mild && !self.blameless.contains(rank)
             }
+            Fault::Restarted { ranks } if self.rehearsals.get(&round) == Some(ranks) => true,
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
             Fault::Disk { rank, .. } => self.bad_disks.contains(rank),
