@@ -37,6 +37,11 @@ impl Flow {
         self.latest.working
     }
 
+    /// For how long the link has been full, also with results and copies.
+    pub fn link_full(&self) -> Duration {
+        self.latest.link_full
+    }
+
     /// From `now` until the next note, the link takes no more until it has delivered, or it does.
     pub fn note_link(&mut self, now: Time, is_full: bool) {
         let was_full = std::mem::replace(&mut self.link_is_full, is_full);
