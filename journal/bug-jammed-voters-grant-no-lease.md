@@ -1,4 +1,4 @@
-# Open: no spare takes over if rank 0's host dies while a drained rank has two processes
+# No spare took over if rank 0's host died while a drained rank had two processes
 
 **Found by** the simulator, in one of 2,400 seeds: `cargo xtask sim --replay 7000119 --fault-mix moves` at 3b2e110e.
 
@@ -11,6 +11,12 @@ They refuse its petitions, since only a rank that has not joined may vote so (`v
 
 None of that code has changed since 0.2, whose simulator plays another story for this seed.
 
-**No fix was built.** A renamed voter still has its leases, so it could vote as a reserve does. That changes who may grant a lease, where a mistake would split a job.
+**Fix.** A new name counts only once rank 0 has called the roll. Each part has its test in `leases/jams.rs`, which hands the voters a successor's frames, since 520 staged moments for the kill had not met the jam.
 
-**No test.** Two staged sweeps, of 520 moments for the kill in all, did not meet the jam. A test that names the seed would stop failing at the next change of timing.
+| rule | why |
+|---|---|
+| A jammed rank keeps its name, and so its log, while rank 0 fails to answer. Unless rank 0's own channel is the jammed one. | The takeover needs that log. |
+| A voter that has taken a new name votes as a reserve. | Rank 0 can die just after. It still has its leases, so they keep their invariant. This alone mends the seed at 3b2e110e. |
+| Such a voter says nothing of a succession for which it has no lease. | It has no channels, so it called a dead successor *pending* for good, and no launcher took the rank back: `--replay 41000127 --fault-mix moves` at a374fa8b. |
+
+**What stays,** by reading. If all the voters that are left take new names in the instant before rank 0 dies, none polls.

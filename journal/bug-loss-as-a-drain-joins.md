@@ -16,4 +16,7 @@ Either of them could otherwise go on with the lost host. So the successor must g
 
 Two starts that both count the store need the old quorum too, so they meet. The model has not checked this. It takes a new message, a new saved field and another rule for quorums, where a mistake would split a job. The bug only stops one.
 
+**The move of a slow host can meet it,** among three or four hosts: [a sweep](replacing-slow-hosts.md#faults-during-a-move) that aims at that instant did. From five hosts on, each has one voter at most, and three are left.
+To move no voter of a smaller job would close it, and leave such jobs their slow hosts for good. The window is a write to a disk and a round trip, so that was not chosen.
+
 **Test.** `known_issue_a_takeover_stops_if_its_host_was_lost_just_as_the_ranks_of_a_drain_joined`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a host waits for a second or so even if its disk is sound, and the move is made again.
 
-**What stays.** A host that is lost [once the successors have promised](bug-loss-as-a-drain-joins.md), and [one that is the only seed](bug-only-seed-lost-in-a-return.md).
+**What stays.** A host that is lost [once the successors have promised](bug-loss-as-a-drain-joins.md). [The only seed](bug-only-seed-lost-in-a-return.md) has its own fix.

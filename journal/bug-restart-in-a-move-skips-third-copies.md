@@ -14,4 +14,9 @@ The job waits, though the drained host's disk has those blocks. Nothing is lost.
 
 Neither was kept, since half a rule would cancel moves and still leave the hole.
 
+**The move of a slow host does give way so.** Any other new process on a roll call revokes it, as a deputy's refusal would, unless the voter has promised the successors' epoch. Nobody has asked for it, so it is not made again at once.
+A sweep showed one more need: old processes that had not yet heard of their ended successors seemed lost, and a spare took them over without third copies. They are now left alone for as long as the lease would have lasted.
+
+An operator's drain or return is still open. By reading, the same rule could repeat one without end if some of the program's ranks end at every *restarted*.
+
 **Test.** `known_issue_a_host_is_not_taken_over_that_is_lost_after_a_rank_has_restarted_during_a_move`.

@@ -76,7 +76,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A communicator's ranks each summed alone under `coscatter run`](bug-communicator-sums-alone.md)
 - [A spare killed its joined ranks if they ran in a container](bug-contained-ranks-killed.md)
 - [A moved store and its original both counted as one voter](bug-copy-votes-as-its-original.md)
-- [Open: a job hangs if ranks crash during a slow return](bug-crash-in-a-slow-return.md)
+- [A job hung if ranks crashed during a slow return](bug-crash-in-a-slow-return.md)
 - [A copy that was damaged in place was never repaired](bug-damage-in-place.md)
 - [A damaged file was deleted before its rank had heard of the commit](bug-damaged-file-of-an-unheard-commit.md)
 - [A repair on a dead disk failed gathers and the close](bug-dead-disk-fails-gathers.md)
@@ -147,7 +147,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A script's last try was refused its store after check runs](bug-last-try-after-a-check.md)
 - [Spares that a resuming job had asked for shut out most of its voters](bug-late-heirs-oust-the-voters.md)
 - [A callback that panicked after another rank's got that failure twice](bug-late-panic-fails-twice.md)
-- [Open: no spare takes over if rank 0's host dies while a drained rank has two processes](bug-jammed-voters-grant-no-lease.md)
+- [No spare took over if rank 0's host died while a drained rank had two processes](bug-jammed-voters-grant-no-lease.md)
 - [Open: two starts of rank 0 in one instant never settle](bug-two-starts-in-one-instant.md)
 - [A spare did not end with its job, since one of its ranks had loaded too late](bug-late-rank-outlives-the-close.md)
 - [A host that was killed as a move shut out a voter was taken over late](bug-late-takeover-in-a-move.md)
@@ -181,7 +181,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A communicator was refused on one link with IPv4 and IPv6](bug-one-link-as-two-networks.md)
 - [One old disk of three stopped the job as disputed](bug-one-old-disk-of-three-disputed.md)
 - [One unusable store left a communicator's other ranks waiting](bug-one-unusable-store-under-a-communicator.md)
-- [Open: the only seed's host loses its disk during another's return, and stops both](bug-only-seed-lost-in-a-return.md)
+- [The only seed's host lost its disk during another's return, and stopped both](bug-only-seed-lost-in-a-return.md)
 - [`open` in another layout mixed the records of two files](bug-open-mixes-two-copies.md)
 - [`open` of a pinned round hung when the rank's own file was bad](bug-open-pinned-hangs.md)
 - [`open` was *unavailable* for good beside a sound copy](bug-open-unavailable-beside-a-copy.md)

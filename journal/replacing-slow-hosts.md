@@ -19,8 +19,8 @@ fails it as a rehearsal, and has the host [drained](drains.md) to an unused spar
 | | bar | result |
 |---|--:|--:|
 | six hosts at 100 Mbit/s, one at a tenth: a healthy job's steps in 60 s over this one's, once 6.6 to 7.7 | 2 | 1.31 |
-| steps before the move | 5 | 3 with real processes; 3 to **11** in the simulator |
-| steps after it, over a healthy job's | 1.1 | 0.93 to **1.11** in the simulator |
+| steps before the move | 5 | 3 with real processes; 3 to **6** in the simulator, and **never** in its shortest steps |
+| steps after it, over a healthy job's | 1.1 | 0.94 to 1.02 in the simulator |
 | moves among equal hosts, with up to six times the writes on one | none in 1,000 steps | none in 120 simulated steps; **the test of 10,000 is ignored by default, and has not been run** |
 | 250 real hosts and 6 spares, three starved | 1.05 | [the third question](rotation-on-real-machines.md) there |
 
@@ -31,28 +31,42 @@ The first row is one run of a debug build on a busy machine. Real processes in n
 | `6x1` at 100 Mbit/s, one host at 10 | 7.0, 6.8, 6.1 | 0.89, 0.75, 0.80, 0.76 |
 | `4x4` at 500 Mbit/s, one host's core shared with three spinners | 3.4, 3.0, 2.9 | 2.0, then 1.7 to 2.0, on a core that it shared with another host |
 
-The simulator, by `a_slow_host_is_replaced_and_the_job_is_then_as_quick_as_ever`. On `4x2` the slow host is rank 0's. Times are means of six steps, to 20 ms:
+The simulator, with sockets of 256 KiB and turns of 200 ms. On `4x2` the slow host is rank 0's. Times are means of six steps, to 20 ms:
 
 | | healthy, s | steps until the lease | after, s |
 |---|--:|--:|--:|
-| a third of its cores, `6x1`; `4x2` | 1.51; 1.67 | **6**; 3 | 1.43; 1.72 |
-| a tenth of its link | 0.45; 0.31 | 3; 4 | 0.42; **0.34** |
-| 30% loss | 0.45; 0.31 | **11**; 4 | 0.42; 0.31 |
+| a third of its cores, `6x1`; `4x2` | 1.51; 1.67 | **6**; 3 | 1.43; 1.70 |
+| a tenth of its link | 0.48; 0.38 | 3; 4 | 0.46; 0.36 |
+| 30% loss | 0.48; 0.38 | 3; 3 | 0.47; 0.35 |
 
-That test first asserted the bars, and missed them as shown. It now allows 20 steps and 1.4, and prints the figures.
+For a while that test allowed 20 steps and 1.4, with smaller sockets. It asserts the bars again, and each miss is an expected failure.
+
+## Faults during a move
+
+A sweep struck the moves of 3 to 7 hosts of 1 to 3 ranks once each: at the lease, at the first or the last successor's start, or at its promise, and up to 2,000 events later. It is not kept, and each kind of find has a staged test.
+
+| the blow | failed before, of 50 a kind | after, of 150 |
+|---|--:|--:|
+| a rank or a host restarts, or the spare dies (three kinds) | 0 | 0 |
+| another host is killed, or loses power, or rank 0's is cut from some and killed (three kinds, together) | 1 | 11 |
+| a host is back at once on empty disks | 13 | 6 |
+| a rank restarts, and a host is lost as the next epoch begins | 14 | 2, both mended since |
+
+All of the 17 that remain are [a loss as the ranks join](bug-loss-as-a-drain-joins.md), among three or four hosts, struck after the promise. The two columns had other sockets, and so other moments.
+Left out are the jobs in which no move began, and before, ten in which the emptied disk tripped the simulator's check of a leased start. The later sweep empties disks only after those starts.
 
 ## Wrong guesses
 
 - **A slow host's entries flow for long.** In a round of a few turns it sends and takes in all in one, and was left out as unmeasured. The whole round's length now decides that.
 - **A lease that is gone has failed.** One lapsed before its spare had started anything, and the host had to cost a move again. Rank 0 now asks on, unless the program or a deputy has failed.
 - **Only the program calls `last_committed`.** The join did too, for its warning, so every program counted as one that resumes. Only a test with real processes could show that.
-- **A slow link is full.** While a whole round fits the sockets it is so for a quarter of the time, and the move came after 11 steps. The test's sockets now hold 16 KiB.
+- **A slow link is full.** While a whole round fits the sockets it is so for a quarter of the time, and the move came after 11 steps. It is also full while results and copies flow, and counting that made it 3.
 
 ## What is left
 
 - **Five steps and a move's price conflict** where steps are short, and the price wins. The charge is also a lower bound, often half of the true loss or less.
 - Only scatters and gathers are measured. A program of halos alone has no slow host, and slowness in its own computing is not seen. Nor is it on two hosts' links, or on over half of the hosts.
 - A new rank 0 is told of past moves, but not of debts. So other slow hosts take three more rounds after rank 0's has moved.
-- **The known hangs of drains are not fixed.** [Each](../docs/known-issues.md#a-job-waits-or-stops-after-a-move) needs another host's loss during the move. In the simulator the job went on in all of 35 moves
-  that were struck by a death, a restart, a pause or more slowness. That is too few to meet those hangs, which come once in about 1,000 seeds.
+- The simulator charges a turn in full however little it does, and a slow host does more in each. So a third of its cores shows as 1.5 to 2.4 times the median's busy time: it lags in some rounds only, and with turns of 20 ms or two hosts in none.
+- Among three hosts, a lossy one's stalls are charged to both others too, and so to the median. In 15 of the sweep's jobs, all of that kind, no move began in 200 s.
 - Of the chaos test's jobs from seed 29,000,000, only the first has been run. It passed, with 42 s from the slowing of a link to its takeover.

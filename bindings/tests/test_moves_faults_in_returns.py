@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import os
 import re
-import shutil
 import signal
 import socket
 import sys
@@ -12,21 +11,12 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import pytest
 import test_moves_returns
 from machines import Machines
 from test_moves_returns import ADDRESSES, FIRST, TIMEOUT
 
 job, launch = test_moves_returns.job, test_moves_returns.launch
 OTHERS = ["m0", "m1", "s0"]
-
-
-class LeftWithoutProcessError(Exception):
-    pass
-
-
-class StoresMissingError(Exception):
-    pass
 
 
 def await_listeners(job: Machines, name: str, count: int) -> None:
@@ -67,9 +57,7 @@ def begin_uneven_return(job: Machines, launch: Callable[..., None], seed: str) -
     return hold
 
 
-# Neither of these is strict, since the job may get past its fault by chance.
-@pytest.mark.xfail(raises=LeftWithoutProcessError, reason="nobody starts rank 2 once the lease has lapsed")
-def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease(
+def test_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_outlasts_its_lease(
     job: Machines, launch: Callable[..., None]
 ) -> None:
     job.environment |= TIMEOUT
@@ -80,27 +68,5 @@ def test_known_issue_a_job_goes_on_after_ranks_have_crashed_in_a_return_that_out
             os.kill(pid, number)
     job.hear("m1", "ended before they join")
     hold.unlink()
-    seen, until = len(job.events("step")), time.monotonic() + 15
-    job.wait(lambda: job.events("step")[seen:] or time.monotonic() > until, "a verdict")
-    if not job.events("step")[seen:] and not Path(f"/proc/{job.events('start', rank=2)[-1]['pid']}").exists():
-        assert [job.commands[it].poll() for it in [*FIRST, "s0"]] == [None] * 4
-        raise LeftWithoutProcessError
-    job.finish()
-
-
-@pytest.mark.xfail(raises=StoresMissingError, reason="its launcher finds no voter to hold it back")
-def test_known_issue_a_return_gives_way_to_the_only_seeds_host_that_restarts_on_an_empty_disk(
-    job: Machines, launch: Callable[..., None]
-) -> None:
-    hold = begin_uneven_return(job, launch, "m2")
-    with unmissed_restart_of_m2(job, listeners=3):
-        job.kill("m2")
-        shutil.rmtree(job.folder / "m2")
-        launch("m2")
-    seen = len(job.events("step"))
-    hold.unlink()
-    job.wait(lambda: job.events("step")[seen:] or job.events("stop", host="m2"), "a verdict")
-    for stop in job.events("stop", host="m2"):
-        assert "are missing or old" in stop["error"]
-        raise StoresMissingError(stop["error"])
+    job.goes_on(lambda hosts: "s0" not in hosts)
     job.finish()

@@ -11,7 +11,7 @@ use coscatter_base::{
     BlockId, Bug, CommitState, Durability, EpochId, Incarnation, Malformed, Permit, Rank, Roster, Round,
     Stop, Time,
 };
-use coscatter_channel::{Mail, Topic};
+use coscatter_channel::{Mail, PING_WAIT, Topic};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -466,9 +466,11 @@ impl Control {
 
     /// Takes a name above a predecessor's whose clock was ahead. To the job, that is a restart.
     ///
-    /// A channel can't go back to a lesser name, so a new one of our own is also the only way out of a jam.
+    /// A channel can't go back to a lesser name, so a new one of our own is also the only way out of a jam. It takes a roll call,
+    /// so it waits for a rank 0 that answers: the takeover of a lost one needs the voters' log.
     pub(super) fn pass_rival(&mut self, mail: &mut Mail) {
-        let own = mail.channels.is_jammed().then_some(self.member_info().incarnation);
+        let own = (mail.channels.is_jammed() && !self.misses_rank_0(mail))
+            .then_some(self.member_info().incarnation);
         let Some(rival) = self.directory.name_to_pass.take().or(own).filter(|_| !self.is_closed()) else {
             return;
         };
@@ -478,5 +480,12 @@ impl Control {
         mail.channels.rename(&self.settings, name);
         (self.attempt, self.pending_configs) = (None, Vec::new());
         self.seal();
+    }
+
+    /// Whether rank 0 fails to answer, and not because its own channel is the one that is jammed.
+    fn misses_rank_0(&self, mail: &mut Mail) -> bool {
+        let enrolled = mail.channels.roster().map(|it| it.member_infos()[0].incarnation);
+        mail.channels.fails_to_answer(mail.now, Rank(0), PING_WAIT)
+            && mail.channels.ends(Rank(0)).map(|[_, theirs]| theirs) == enrolled
     }
 }

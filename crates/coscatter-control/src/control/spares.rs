@@ -102,7 +102,11 @@ impl Control {
                     || self.last_yes == Some(it.round())
             });
         let Some(attempt) = &mut self.attempt else { return };
-        attempt.awaits_spare = owes_copies || self.vacancies.splits_a_move(now, &attempt.roster);
+        let present = self.coordinator.as_ref().map(|it| &*it.roster);
+        let promised = self.pending_configs.first().map(|it| &*it.roster);
+        let gives_way =
+            present.is_some_and(|it| self.vacancies.give_way_to_roll(now, [it, &attempt.roster], promised));
+        attempt.awaits_spare = owes_copies || gives_way || self.vacancies.splits_a_move(now, &attempt.roster);
         self.out.extend((!attempt.awaits_spare).then_some(Output::ReportState));
     }
 
@@ -132,8 +136,9 @@ impl Control {
 
     pub(super) fn vacancy_post(&mut self, mail: &mut Mail, is_settled: impl Fn(BlockId) -> bool) {
         let Some((from, message)) = self.directory.polled.take() else { return };
-        let (when, has_joined) = ((mail.now, &self.settings), self.coordinator.is_some());
-        if !self.vacancies.take_post(when, &mut self.directory, (&from, &message), has_joined, &is_settled) {
+        let (when, keeps_log) =
+            ((mail.now, &self.settings), self.coordinator.as_ref().is_some_and(Coordinator::keeps_log));
+        if !self.vacancies.take_post(when, &mut self.directory, (&from, &message), keeps_log, &is_settled) {
             // A malformed post is dropped, like any other.
             _ = self.vacancy_message(mail, (from.rank, &message), is_settled);
         }

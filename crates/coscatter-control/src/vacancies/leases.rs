@@ -74,11 +74,11 @@ impl Leases {
         self.0.values().any(|it| !it.is_held() && it.of.ranks().any(|it| it == rank))
     }
 
-    /// Whether a move of `rank` has failed for lack of third copies, and no epoch has replaced its process since.
-    pub fn was_declined(&self, rank: Rank) -> bool {
-        self.0
-            .values()
-            .any(|it| it.ending == Some(Ending::NoThirdCopies) && it.of.ranks().any(|it| it == rank))
+    /// When the lease ends of a move of `rank` that has failed for lack of third copies, unless an epoch has replaced its process.
+    pub fn declined_until(&self, rank: Rank) -> Option<Time> {
+        let is_meant =
+            |it: &&Lease| it.ending == Some(Ending::NoThirdCopies) && it.of.ranks().any(|it| it == rank);
+        self.0.values().filter(is_meant).map(|it| it.until).max()
     }
 
     /// Whether the move of a slow host that was leased `since` then has failed, so that another try would too.

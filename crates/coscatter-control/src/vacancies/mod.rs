@@ -297,10 +297,11 @@ impl Vacancies {
         let has_ended = !has_successor(mail, roster, rank) || self.leases.has_released(rank);
         let is_gone = is_given_up(mail, rank)
             || (has_ended && mail.channels.fails_to_answer(mail.now, rank, PING_WAIT));
-        let has_failed =
-            is_gone && !self.leases.ranks(mail.now).contains(&rank) && !self.awaits_asker(mail, roster, rank);
-        let succession = if has_failed { Succession::Failed } else { Succession::Pending };
-        coordinator.epoch_config.epoch.has_voter(mail.me).then_some(succession)
+        let is_awaited = self.leases.ranks(mail.now).contains(&rank) || self.awaits_asker(mail, roster, rank);
+        // Under a new name it has no channels until the next roll call, and so no opinion on who answers.
+        let can_tell = is_awaited || mail.channels.roster().is_some();
+        let succession = if is_gone && !is_awaited { Succession::Failed } else { Succession::Pending };
+        (coordinator.epoch_config.epoch.has_voter(mail.me) && can_tell).then_some(succession)
     }
 
     /// Each drain's command, its host's ranks, and how it stands.

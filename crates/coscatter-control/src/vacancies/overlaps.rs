@@ -11,7 +11,7 @@ use super::missed::{has_closed_ports, has_successor, lost_hosts, missed_ranks, v
 use super::offer::{Cause, Ending, Move};
 use super::poll::can_do_without;
 use crate::commit::coordinator::Coordinator;
-use coscatter_base::{Rank, Roster, Settings};
+use coscatter_base::{Rank, Roster, Settings, Time};
 use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
@@ -49,6 +49,45 @@ impl Vacancies {
             self.leases.revoke(id, Ending::Lapsed);
         }
         self.leases.moves(mail.now).any(|it| ids.contains(&it.id))
+    }
+
+    /// Revokes the moves that must not join beside the other newcomers of a roll call, and says whether that has their successors.
+    ///
+    /// A restart ends a deputy's term, and no takeover would then be safe until the successors have caught up. A move that
+    /// nobody has asked for is not worth that. Any drain or return gives way if the roll lacks most voters' stores.
+    /// But once this voter has `promised` an epoch with the successors, the copies are made, and that epoch may have begun.
+    pub fn give_way_to_roll(
+        &mut self,
+        now: Time,
+        [present, next]: [&Roster; 2],
+        promised: Option<&Roster>,
+    ) -> bool {
+        let members = |rank: Rank| [present, next].map(|it| &it.member_infos()[rank.index()]);
+        let has_other_store = |&rank: &Rank| matches!(members(rank), [old, new] if old.store != new.store);
+        let voters = present.topology().voters();
+        let ending = |of: &Move| {
+            let is_other = |rank: &Rank| of.ranks().all(|it| it != *rank);
+            let is_new = |rank: Rank| matches!(members(rank), [old, new] if old != new);
+            match of.cause {
+                _ if promised.is_some_and(|it| !of.seats.iter().all(|seat| seat.is_in_place(it))) => None,
+                Cause::Loss => None,
+                Cause::Slowness => {
+                    present.topology().ranks().filter(is_other).any(is_new).then_some(Ending::NoThirdCopies)
+                }
+                Cause::Drain | Cause::Return => {
+                    (can_do_without(&voters, |it| is_other(it) && has_other_store(it))
+                        && !can_do_without(&voters, has_other_store))
+                    .then_some(Ending::Lapsed)
+                }
+            }
+        };
+        let in_the_way = self.leases.moves(now).filter_map(|it| Some((it.clone(), ending(it)?)));
+        let in_the_way = Vec::from_iter(in_the_way);
+        for (of, why) in &in_the_way {
+            self.stop_granting(of.id);
+            self.leases.revoke(of.id, *why);
+        }
+        in_the_way.iter().any(|(of, _)| of.ranks().any(|it| has_other_store(&it)))
     }
 
     /// Gives back the shares of the takers that have died with their hosts. A host that is only silent may yet start its share.

@@ -1,7 +1,7 @@
 //! The leader's attempt to get or to renew one lease.
 
 use super::holder::Question;
-use super::offer::Move;
+use super::offer::{Cause, Move};
 use crate::commit::coordinator::Coordinator;
 use coscatter_base::{EpochId, Incarnation, MemberInfo, Rank, Round, SlowHost, Time};
 use coscatter_channel::{Mail, Topic};
@@ -185,13 +185,22 @@ impl Poll {
 
     fn send(&mut self, mail: &mut Mail, coordinator: &Coordinator) {
         self.repeat_at = mail.now + REPEAT_GAP;
+        // A lease that too few voters record would only keep the old launcher from taking a rank back.
+        let missed = coordinator.missed(mail);
+        let is_futile = self.of.cause != Cause::Loss
+            && !self.is_renewal
+            && !can_do_without(&coordinator.roster.topology().voters(), |it| {
+                self.leaving.contains(it) || missed.contains(it) || mail.channels.suspects().contains(it)
+            });
         let mut send =
             |to, message: Message| mail.offer(to, Topic::Vacancies, &(self.of.id, self.number, message));
         self.questions(coordinator).for_each(|(holder, question)| _ = send(holder, question));
         for (&deputy, owners) in self.unappointed.iter().filter(|_| self.unheld.is_empty()) {
             send(deputy, Message::Appoint(coordinator.epoch(), owners.clone()));
         }
-        for (voter, _) in coordinator.epoch_config.epoch.voters.iter().filter(|it| self.awaits(it.0)) {
+        for (voter, _) in
+            coordinator.epoch_config.epoch.voters.iter().filter(|it| self.awaits(it.0) && !is_futile)
+        {
             send(*voter, Message::Request(self.of.clone(), self.holders.clone(), self.is_renewal));
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! Those cannot join before the lost host is replaced, so the log has no leader until then. They are *reserves*, if they have
 //! their stores: the first voter that runs polls in the leader's place, and asks them for their votes by post.
+//! A voter that has taken a new name counts as restarted, though it still has its leases.
 //!
 //! A reserve votes only for ranks that it has itself hailed in vain: for a whole timeout, or for a second if their ports are
 //! closed. It has forgotten its predecessor's leases, so it does not vote before those have run out. But a predecessor that
@@ -89,12 +90,13 @@ impl Reserves {
 
 impl Vacancies {
     /// Whether `rank` is left to the launcher that had it. A stand-in's lease would only keep that from starting it. And after
-    /// a deputy has declined, a takeover would be the same move without third copies.
+    /// a deputy has declined, a takeover would be the same move without third copies. The old process may need a timeout to
+    /// hear that it was shut out, and its launcher speaks only then.
     pub(super) fn has_launcher(&self, now: Time, rank: Rank) -> bool {
         let Reserves { poller, answered, claimed, .. } = &*self.reserves;
         let is_retaken = claimed.get(&rank).filter(|it| now < it.0 + POLL_LIFE).map(|it| it.1);
         (*poller == Poller::StandIn && (answered.contains_key(&rank) || is_retaken == Some(false)))
-            || (is_retaken.is_some() && self.leases.was_declined(rank))
+            || self.leases.declined_until(rank).is_some_and(|until| is_retaken.is_some() || now < until)
     }
 
     /// For a voter of this name that records no further lease.

@@ -41,7 +41,7 @@ impl Vacancies {
         (now, settings): (Time, &Settings),
         directory: &mut Directory,
         (from, bytes): (&MemberInfo, &[u8]),
-        has_joined: bool,
+        keeps_log: bool,
         is_settled: impl Fn(BlockId) -> bool,
     ) -> bool {
         let Ok((id, number, message)) = decode::<(u64, u64, Message)>(bytes) else { return false };
@@ -52,7 +52,7 @@ impl Vacancies {
                 self.reserves.hear(now, from.rank);
                 None
             }
-            Message::Petition(petition) => (!has_joined
+            Message::Petition(petition) => (!keeps_log
                 && self.hear_petition((now, settings), directory, petition))
             .then_some(Message::Recorded),
             Message::Holds(_)

@@ -139,6 +139,12 @@ impl Launcher {
         self.leases.offer().is_last_resort && self.leases.offer().purpose == Purpose::Spare
     }
 
+    /// Its program takes so much longer to load for `rank`.
+    #[cfg(test)]
+    pub fn delay(&mut self, rank: Rank, time: Duration) {
+        self.late.iter_mut().filter(|it| it.0 == rank).for_each(|it| it.1 += time);
+    }
+
     /// Whether it has a lease for `rank`.
     pub fn is_replacing(&self, rank: Rank) -> bool {
         self.leases.is_joining(rank)

@@ -1,7 +1,9 @@
 //! Moves that overlap each other or the loss of a host, among four hosts of two ranks. Hosts 0 and 2 have three of five voters.
 
 mod choked;
+mod jams;
 mod losses;
+mod restarts;
 mod slow;
 mod unleased;
 
@@ -67,6 +69,32 @@ impl Site {
         self.trial.now() - start
     }
 
+    fn pass(&mut self, time: Duration) {
+        let end = self.trial.now() + time;
+        self.until("time to pass", |site| site.trial.now() > end);
+    }
+
+    /// Like [`until`](Self::until), but it stops at the very event.
+    fn exactly_until(&mut self, what: &str, is_done: impl Fn(&Site) -> bool) {
+        let (start, mut turn_at) = (self.trial.now(), self.trial.now());
+        while !is_done(self) {
+            assert!(self.trial.now() < start + ms(60_000), "waited a minute for {what}");
+            if self.trial.now() < turn_at {
+                self.trial.advance().unwrap();
+                continue;
+            }
+            for launcher in &mut self.launchers {
+                launcher.run(&mut self.trial.job, &mut self.voters, &mut None).unwrap();
+            }
+            self.trial.call();
+            turn_at = self.trial.now() + ms(50);
+        }
+    }
+
+    fn has_begun(&self, rank: Rank) -> bool {
+        self.trial.job.processes[self.trial.job.newest(rank)].roster.is_some()
+    }
+
     fn commit(&mut self) -> Duration {
         let open = self.trial.call();
         self.until("a commit", |site| {
@@ -114,6 +142,34 @@ impl Site {
             Launcher::new(job, machine, Offer::new(100 + machine as u64, ranks, Purpose::Return(own)));
         next.load_time = Some(load_time);
         std::mem::replace(&mut self.launchers[machine], next)
+    }
+
+    /// Kills `rank`, which its launcher starts again on its store.
+    fn restart(&mut self, rank: Rank) {
+        let pid = self.trial.job.newest(rank);
+        self.trial.job.kill(pid);
+        let machine = self.trial.job.net.ends[pid].machine;
+        self.launchers[machine].start(&mut self.trial.job, rank, &self.voters.addresses);
+    }
+
+    /// The machine is back at once with empty disks, and its launcher starts its ranks without finding anybody to ask.
+    fn reimage(&mut self, machine: usize) {
+        self.kill(machine);
+        let job = &mut self.trial.job;
+        for (process, _) in job.processes.iter_mut().zip(&job.net.ends).filter(|it| it.1.machine == machine) {
+            process.disk = Disk::empty(&mut job.agenda.rng);
+        }
+        self.run_again(machine, ms(0));
+        for rank in (0..self.ranks).map(|it| Rank(self.ranks * machine as u32 + it)) {
+            self.launchers[machine].start(&mut self.trial.job, rank, &[]);
+        }
+    }
+
+    /// Panics if any process has stopped, but for having a successor.
+    fn assert_no_stops(&self) {
+        for stop in (0..self.trial.job.processes.len()).filter_map(|pid| self.trial.stop_of(pid)) {
+            assert!(matches!(stop, Stop::Superseded { .. }), "{stop}");
+        }
     }
 
     fn runs(&self, pid: Pid) -> bool {
@@ -321,9 +377,7 @@ fn known_issue_a_takeover_stops_if_its_host_was_lost_just_as_the_ranks_of_a_drai
             site.unplug(lost);
             let end = site.trial.now() + ms(40_000);
             site.until("time to pass", |site| site.trial.now() > end);
-            for stop in (0..site.trial.job.processes.len()).filter_map(|pid| site.trial.stop_of(pid)) {
-                assert!(matches!(stop, Stop::Superseded { .. }), "{stop}");
-            }
+            site.assert_no_stops();
         }
     }
 }

@@ -40,10 +40,6 @@ impl Site {
             self.trial.advance().unwrap();
         }
     }
-
-    fn has_begun(&self, rank: Rank) -> bool {
-        self.trial.job.processes[self.trial.job.newest(rank)].roster.is_some()
-    }
 }
 
 fn pairs(hosts: usize) -> impl Iterator<Item = (usize, usize)> {
@@ -91,9 +87,7 @@ fn known_issue_a_host_is_not_taken_over_that_is_lost_after_a_rank_has_restarted_
             site.unplug(lost);
             let end = site.trial.now() + ms(40_000);
             site.until("a takeover", |site| site.machine_of(lost) != Some(lost) || site.trial.now() > end);
-            for stop in (0..site.trial.job.processes.len()).filter_map(|pid| site.trial.stop_of(pid)) {
-                assert!(matches!(stop, Stop::Superseded { .. }), "{stop}");
-            }
+            site.assert_no_stops();
             assert_ne!(site.machine_of(lost), Some(lost), "no spare has taken over");
         }
     });

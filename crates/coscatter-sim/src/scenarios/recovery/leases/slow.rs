@@ -29,17 +29,24 @@ struct Ward {
 }
 
 impl Ward {
-    fn new(ailment: Ailment, [hosts, ranks, spares]: [usize; 3], resumption: Resumption, seed: u64) -> Ward {
+    fn new(ailment: Ailment, shape: [usize; 3], resumption: Resumption, seed: u64) -> Ward {
+        Ward::with(ailment, shape, resumption, |it| Scenario { seed, ..it })
+    }
+
+    fn with(
+        ailment: Ailment,
+        [hosts, ranks, spares]: [usize; 3],
+        resumption: Resumption,
+        change: impl FnOnce(Scenario) -> Scenario,
+    ) -> Ward {
         let checkpoint_percent = if resumption == Resumption::Checkpoint { 20 } else { 0 };
         let mut site = Site::with(hosts, ranks as u32, spares, |it| {
             let mut scenario =
                 Size { hosts, writes: WRITES, policy: Policy::Adaptive, planted: None }.scenario(it.places);
             if ailment != Ailment::ThirdOfItsCores {
                 scenario.hardware.link_bytes_per_s = LINK_BYTES_PER_S * ranks as u64;
-                // Or the sockets would hold a whole round, as they don't at any real size.
-                scenario.hardware.socket_bytes = 16 << 10;
             }
-            Scenario { seed, cells: 100_000, checkpoint_percent, ..scenario }
+            change(Scenario { cells: 100_000, checkpoint_percent, ..scenario })
         });
         let job = &mut site.trial.job;
         job.resumption = Some(resumption);
@@ -56,7 +63,9 @@ impl Ward {
     fn strike(&mut self, machine: usize) {
         let net = &mut self.site.trial.job.net;
         match self.ailment {
-            Ailment::ThirdOfItsCores => net.machines[machine].turn = Some(3 * TURN),
+            Ailment::ThirdOfItsCores => {
+                net.machines[machine].turn = net.machines[machine].turn.map(|it| 3 * it)
+            }
             Ailment::TenthOfItsLink => net.machines[machine].link_lag = 9,
             Ailment::Loss => {
                 let sides =
@@ -122,30 +131,102 @@ impl Ward {
     }
 }
 
+/// The shapes of two jobs, each with the host that turns slow.
+const SIX_HOSTS: ([usize; 3], usize) = ([6, 1, 1], 4);
+const FOUR_HOSTS: ([usize; 3], usize) = ([4, 2, 1], 0);
+/// With these turns, a healthy round takes a tenth of a second.
+const SHORT_TURN: Duration = ms(20);
+
+/// Gives the number of steps before the move began.
+fn replace_a_slow_host(mut ward: Ward, victim: usize) -> u64 {
+    let ailment = ward.ailment;
+    ward.steps(2);
+    let healthy = ward.steps(6);
+    ward.strike(victim);
+    let steps = ward.until("a lease", |it| it.grants() > 0);
+    ward.await_last_resort(victim);
+    ward.steps(2);
+    let after = ward.steps(6);
+    println!("{ailment:?} on {victim}: {healthy:.2} s, {steps} steps, {after:.2} s; {}", ward.news()[0]);
+    assert!(after < 1.1 * healthy, "{ailment:?}: {after} s against {healthy}");
+    let [slow] = &ward.news()[..] else { panic!("{:?}", ward.news()) };
+    let limit = if ailment == Ailment::ThirdOfItsCores { Limit::Cores } else { Limit::Link };
+    let remedy = Remedy::MovedTo(format!("host-{}", ward.hosts));
+    assert_eq!((&slow.host, slow.lag.limit, &slow.remedy), (&format!("host-{victim}"), limit, &remedy));
+    steps
+}
+
+fn replace_within_five_steps(ailment: Ailment, (shape, victim): ([usize; 3], usize)) {
+    let steps = replace_a_slow_host(Ward::new(ailment, shape, Resumption::Commit, 1), victim);
+    assert!(steps <= 5, "{ailment:?}: the move began late, after {steps} steps");
+}
+
 #[test]
-fn a_slow_host_is_replaced_and_the_job_is_then_as_quick_as_ever() {
-    for (ailment, (shape, victim)) in
-        AILMENTS.into_iter().flat_map(|it| [(it, ([6, 1, 1], 4)), (it, ([4, 2, 1], 0))])
-    {
-        let mut ward = Ward::new(ailment, shape, Resumption::Commit, 1);
-        ward.steps(2);
-        let healthy = ward.steps(6);
+fn a_slow_host_is_replaced_within_five_steps_and_the_job_is_then_as_quick_as_ever() {
+    AILMENTS.into_iter().for_each(|it| replace_within_five_steps(it, FOUR_HOSTS));
+    [Ailment::TenthOfItsLink, Ailment::Loss]
+        .into_iter()
+        .for_each(|it| replace_within_five_steps(it, SIX_HOSTS));
+}
+
+#[test]
+#[should_panic(expected = "the move began late")]
+fn known_issue_one_of_six_hosts_that_has_a_third_of_its_cores_is_replaced_late() {
+    replace_within_five_steps(Ailment::ThirdOfItsCores, SIX_HOSTS);
+}
+
+#[test]
+#[should_panic(expected = "the move began late")]
+fn known_issue_slow_cores_are_not_replaced_within_five_short_steps() {
+    for (shape, victim) in [SIX_HOSTS, FOUR_HOSTS] {
+        let mut ward = Ward::new(Ailment::ThirdOfItsCores, shape, Resumption::Commit, 1);
+        ward.site.trial.job.net.machines.iter_mut().for_each(|it| it.turn = Some(SHORT_TURN));
+        ward.steps(8);
         ward.strike(victim);
-        let steps = ward.until("a lease", |it| it.grants() > 0);
-        ward.await_last_resort(victim);
-        ward.steps(2);
-        let after = ward.steps(6);
-        println!("{ailment:?} on {shape:?}: {healthy:.2} s, {steps} steps, {after:.2} s; {}", ward.news()[0]);
-        // The journal has the figures that are printed. Any change of timing moves them, most of all under loss.
-        assert!(
-            steps <= 20 && after < 1.4 * healthy,
-            "{ailment:?}: {steps} steps, {after} s against {healthy}"
-        );
-        let [slow] = &ward.news()[..] else { panic!("{:?}", ward.news()) };
-        let limit = if ailment == Ailment::ThirdOfItsCores { Limit::Cores } else { Limit::Link };
-        let remedy = Remedy::MovedTo(format!("host-{}", ward.hosts));
-        assert_eq!((&slow.host, slow.lag.limit, &slow.remedy), (&format!("host-{victim}"), limit, &remedy));
+        let last = ward.site.trial.job.judge.commits + 5;
+        ward.until("a lease", |it| it.grants() > 0 || it.site.trial.job.judge.commits > last);
+        assert!(ward.grants() > 0, "the move began late, if ever");
     }
+}
+
+#[test]
+#[should_panic(expected = "waited for a lease")]
+fn known_issue_one_of_three_hosts_that_loses_packets_is_not_always_found_slow() {
+    for seed in [551, 696] {
+        let mut ward = Ward::new(Ailment::Loss, [3, 1, 2], Resumption::Commit, seed);
+        ward.strike(0);
+        ward.until("a lease", |it| it.grants() > 0);
+    }
+}
+
+fn report_one_of_two_hosts(ailment: Ailment, socket_bytes: usize) {
+    let sockets = |it: Scenario| Scenario { hardware: Hardware { socket_bytes, ..it.hardware }, ..it };
+    let mut ward = Ward::with(ailment, [2, 1, 1], Resumption::Commit, sockets);
+    ward.strike(1);
+    ward.steps(12);
+    assert_eq!((ward.grants(), ward.site.trial.job.judge.failures), (0, 0));
+    assert!(!ward.news().is_empty(), "no host is found slow");
+    assert_eq!(ward.remedies(), [Remedy::None(Obstacle::NoCopies)]);
+    ward.site.trial.job.net.machines[1].link_lag = 0;
+    ward.site.trial.job.net.machines[1].turn = ward.site.trial.job.net.machines[0].turn;
+    ward.until("its recovery", |it| it.news().is_empty());
+}
+
+#[test]
+fn the_slow_link_of_one_of_two_hosts_is_only_reported() {
+    report_one_of_two_hosts(Ailment::TenthOfItsLink, 16 << 10);
+}
+
+#[test]
+#[should_panic(expected = "no host is found slow")]
+fn known_issue_that_link_is_not_reported_if_a_round_fits_the_sockets() {
+    report_one_of_two_hosts(Ailment::TenthOfItsLink, HARDWARE.socket_bytes);
+}
+
+#[test]
+#[should_panic(expected = "no host is found slow")]
+fn known_issue_the_slow_cores_of_one_of_two_hosts_are_not_reported() {
+    report_one_of_two_hosts(Ailment::ThirdOfItsCores, HARDWARE.socket_bytes);
 }
 
 /// The simulator checks of every move that it begins where the program would resume.
@@ -302,12 +383,7 @@ fn strike_a_move(seed: u64, blows: &[Blow]) {
         Blow::SpareLosesPower => ward.site.unplug(spare),
         Blow::SlowHostDies => ward.site.kill(victim),
         Blow::AnotherDies => ward.site.kill(other),
-        Blow::RankRestarts => {
-            let (Site { trial, launchers, voters, .. }, rank) =
-                (&mut ward.site, Rank((other * ranks) as u32));
-            trial.job.kill(trial.job.newest(rank));
-            launchers[other].start(&mut trial.job, rank, &voters.addresses);
-        }
+        Blow::RankRestarts => ward.site.restart(Rank((other * ranks) as u32)),
         Blow::RankZeroPauses => {
             let pid = ward.site.trial.job.newest(Rank(0));
             ward.site.trial.job.set_paused(pid, true);
@@ -346,4 +422,51 @@ fn so_it_does_in_many_more_seeds() {
         (16..400).filter(|&seed| std::panic::catch_unwind(|| strike_a_move(seed, &BLOWS)).is_err()),
     );
     assert!(failed.is_empty(), "{failed:?}");
+}
+
+/// Runs `scene` for each host of three that turns slow and each other one, just as the successors have started.
+fn as_successors_start(scene: impl Fn(&mut Site, Rank, usize)) {
+    for (victim, other, ranks) in [(0, 1, 1), (1, 0, 1), (1, 2, 1), (2, 0, 2), (2, 1, 2), (0, 2, 2)] {
+        println!("host {victim} is slow, with {ranks} rank(s); host {other} restarts");
+        let mut ward = Ward::new(Ailment::TenthOfItsLink, [3, ranks, 2], Resumption::Commit, 1);
+        ward.strike(victim);
+        ward.site.exactly_until("successors", |site| site.trial.job.processes.len() > 3 * ranks);
+        scene(&mut ward.site, Rank((victim * ranks) as u32), other);
+        ward.steps(2);
+        ward.site.assert_no_stops();
+    }
+}
+
+#[test]
+fn a_host_is_taken_over_that_is_lost_after_a_rank_has_restarted_during_the_move_of_a_slow_one() {
+    for is_same_host in [false, true] {
+        as_successors_start(|site, moved, other| {
+            let restarted = Rank(other as u32 * site.ranks);
+            site.restart(restarted);
+            site.exactly_until("an epoch", |site| site.has_begun(restarted) && site.has_begun(moved));
+            // A real launcher asks the seeds where the voters are.
+            site.voters =
+                Voters::of(site.trial.job.processes[site.trial.job.newest(moved)].roster.as_ref().unwrap());
+            site.unplug(if is_same_host { other } else { 3 - other - (moved.0 / site.ranks) as usize });
+        });
+    }
+}
+
+#[test]
+fn the_move_of_a_slow_host_gives_way_to_a_host_that_restarts_on_an_empty_disk() {
+    as_successors_start(|site, _, other| site.reimage(other));
+}
+
+/// The successors are ended before the old processes have heard of them, so those seem lost.
+#[test]
+fn a_move_that_has_given_way_is_not_made_again_as_a_takeover() {
+    let mut ward = Ward::new(Ailment::TenthOfItsLink, [7, 3, 2], Resumption::Commit, 1);
+    ward.strike(6);
+    ward.site.exactly_until("successors", |site| site.trial.job.processes.len() > 21);
+    ward.site.trial.sever(&[6], &[0, 1, 2, 3, 4, 5, 7, 8]);
+    ward.site.restart(Rank(0));
+    ward.pass(ms(6000));
+    ward.site.trial.job.net.cuts.clear();
+    ward.steps(1);
+    assert_eq!((ward.grants(), ward.site.machine_of(18)), (1, Some(6)));
 }
