@@ -19,6 +19,21 @@ a negative index could not be skipped.
 
 An independent comparison with the old pages found that the first version had dropped one upgrade step, parts of two more, and six clauses of the promises. All are back.
 
+## Shorter again for 0.3
+
+New calls and launchers had brought the README to 1,126 words and the manual to 16,424, against limits of 850 and 14,000. Nothing moved to the reference this time.
+
+| what | words saved |
+|---|--:|
+| Known issues: the cause is left to each linked page, and rows that need no action form a list. | 530 |
+| Recovery: one table says what a start is, and errors lose the column that repeated their names. | 450 |
+| Running: the table of launchers was in the reference too. | 470 |
+| The guide: examples lose some asserts, and those of `deposit` and `exchange` join in one particle step. | 400 |
+| The README: rare limits join the guarantees' list of what no library can detect. | 350 |
+| Settings, observing and porting no longer repeat the other pages. | 540 |
+
+The guarantees hardly shrank, since each clause is a promise. Where a known issue contradicts one, a dagger now links to it. Rewording such promises would have weakened them, and one sentence at the top had let "never" stand beside its exceptions.
+
 ## Where each section went
 
 *Reference* is [crates/coscatter/src/reference](../crates/coscatter/src/reference), and *help* is [the commands' long help](../crates/coscatter-cli/src/help).
