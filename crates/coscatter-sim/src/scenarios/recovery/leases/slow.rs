@@ -158,6 +158,7 @@ fn replace_a_slow_host(mut ward: Ward, victim: usize) -> u64 {
 
 fn replace_within_five_steps(ailment: Ailment, (shape, victim): ([usize; 3], usize)) {
     let steps = replace_a_slow_host(Ward::new(ailment, shape, Resumption::Commit, 1), victim);
+    assert!(steps <= 20, "{ailment:?}: {steps} steps are more than the known issue explains");
     assert!(steps <= 5, "{ailment:?}: the move began late, after {steps} steps");
 }
 
