@@ -21,7 +21,7 @@ fails it as a rehearsal, and has the host [drained](drains.md) to an unused spar
 | six hosts at 100 Mbit/s, one at a tenth: a healthy job's steps in 60 s over this one's, once 6.6 to 7.7 | 2 | 1.31 |
 | steps before the move | 5 | 3 with real processes; 3 to **6** in the simulator, and **never** in its shortest steps |
 | steps after it, over a healthy job's | 1.1 | 0.94 to 1.02 in the simulator |
-| moves among equal hosts, with up to six times the writes on one | none in 1,000 steps | none in 120 simulated steps; **the test of 10,000 is ignored by default, and has not been run** |
+| moves among equal hosts, with up to six times the writes on one | none in 1,000 steps | none, and no host was called slow, in 1,000 simulated steps of each of ten jobs (an ignored test, run once in a release build of 755d53a4) |
 | 250 real hosts and 6 spares, three starved | 1.05 | [the third question](rotation-on-real-machines.md) there |
 
 The first row is one run of a debug build on a busy machine. Real processes in namespaces, under `coscatter bench`, one run each with an earlier form of the rule:
@@ -54,6 +54,7 @@ A sweep struck the moves of 3 to 7 hosts of 1 to 3 ranks once each: at the lease
 
 All of the 17 that remain are [a loss as the ranks join](bug-loss-as-a-drain-joins.md), among three or four hosts, struck after the promise. The two columns had other sockets, and so other moments.
 Left out are the jobs in which no move began, and before, ten in which the emptied disk tripped the simulator's check of a leased start. The later sweep empties disks only after those starts.
+The 384 seeds of the ignored `so_it_does_in_many_more_seeds`, whose blows fall at random times, all pass at 755d53a4.
 
 ## Wrong guesses
 
