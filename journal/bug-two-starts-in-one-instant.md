@@ -9,7 +9,7 @@ Neither ever stops. Every 2.2 s a round fails as *restarted*, and a few commit i
 But a seed also hears of the member from the other ranks, and such hearsay does not say that it has joined. So after 1 s the seed's process prevails by silence, and takes a greater name.
 The member does the same 1 s later. The time for which a rival has been asked is kept by its name, so each new name begins that count again.
 
-Those rules are as in 0.2.
+Those rules are as in 0.2, and the test below fails at 05218b91 too.
 
 **No fix was built.** The count could be kept by a rival's first name. That changes who may hold a rank, and came too late for a full run of the simulator.
 
