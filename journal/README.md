@@ -227,6 +227,7 @@ The newest come first.
 
 | page | question |
 |---|---|
+| [check-of-0.3](check-of-0.3.md) | Do particles, records, threads, moves of slow hosts and restarts under MPI keep their promises under faults? |
 | [check-of-threads-and-changed-tests](check-of-threads-and-changed-tests.md) | Can threads give a wrong answer or pass the memory bound, and were tests loosened to make them steady? |
 | [check-of-tests-changed-for-paths](check-of-tests-changed-for-paths.md) | Did judging paths loosen any test or judge? |
 | [check-of-the-rotation-and-steps](check-of-the-rotation-and-steps.md) | Do the new exchange, steps and ids keep their promises under faults, on real processes? |
