@@ -89,7 +89,8 @@ def test_a_drained_host_takes_its_ranks_back_if_the_holder_of_its_copies_dies_me
     hold = job.touch("hold-s0")
     job.spare("s0")
     drain = job.drain("m1")
-    job.hear("s0", "taking over")
+    # Both must be ready to shut out their predecessors before the lease is revoked.
+    job.wait(lambda: len(job.events("start", host="s0")) == 2, "the spare's ranks have loaded")
     job.spare("s1")
     job.kill("m2")
     hold.unlink()
