@@ -18,6 +18,11 @@
 | PMIx misses its folder in a repeated MPI story | pretend clusters have the same host names and process ids, and shared `/tmp` | the test | 2 of 24 | 0 of 40 |
 | the least budget is over its memory bound | the library's code had grown | the bound | -235 to +17 KiB | 2 MiB lower |
 | a pattern's second round sends 233 bytes of plan, not under 200 | a report now carries the pace of a round that was slow | the test | 31 of 31 under load | 260 are allowed |
+| a batch script's output lacks three of six lines | the test stopped reading at rank 0's result | the test | 1 run of CI | 0 of 58 |
+| emptied seed hosts don't get all their ranks back | [a stale call for heirs](bug-stale-call-for-heirs.md), which its first fix had left possible | the launcher | 1 of 31, and 2 of 72 with stalls | 0 of 72 with stalls |
+| a spare "fails" after a return that gave way | the test noted the hosts between the return's two tries | the test | 1 of 2 | 0 of 70 |
+| a drain waits for a spare for good | [it had given a spare half a host](bug-drain-splits-a-host.md), after one of two ranks had loaded late | the library, open; the test now stages both ranks | 2 of 63 | 0 of 76 |
+| a drain "never" succeeds | the test's own reading outlasts the limit for hangs | overload | 11 of 12, at 60 ranks a core | unchanged; 0 of 12 at half that |
 | chaos seeds 12000001 and 14000000 miss promises 9 and F2, by 1 s and 0.16 s | not traced; both at one moment, at a load of 135 | open | 1 of 3 runs | 0 of 13 reruns, unchanged |
 
 ## A limit that falls during a join
@@ -124,8 +129,49 @@ Whether a kill meets a step is up to the machine, and 22 scenes, 7 planted bugs 
 With a budget of 8,300 KiB the margin was once 1,155 KiB. The shared library has since grown from about 14 to 15.2 MB, and ranks came within 31 KiB of the bound with one thread, and passed it by 17 with six.
 No part of the code is large: the two sets of vector kernels take 0.56 MB each, and no other function over 0.23. So `CODE_BYTES` rose from 9 to 11 MiB. That weakens promise 15, and every test of it, by 2 MiB. [Smaller code](code-in-the-bound.md) has since brought the 7 MiB back.
 
+## Output that is read too early
+
+`srun` forwards each node's lines by itself, so rank 0's result can pass the first lines of other ranks. The batch script's test stopped at that result. It now waits until the launcher has ended, and also asserts its exit code.
+40 runs of the old form with injected stalls did not repeat the failure, so the cause rests on CI's log. The other stories of that file all wait for their launcher.
+
+## Hosts that are noted too early
+
+`Machines.finish` notes the hosts of some steps, and expects their launchers to end well. A return that gives way is made again, and the spare may have the ranks for ten rounds between. Its launcher then rightly ends with 1.
+The test of a crash in a return now waits until the spare has no ranks. That of the only seed passed 70 of 70 times with such a wait, but [was removed for another reason](bug-only-seed-lost-in-a-return.md).
+
+## Overload
+
+In `test_a_drain_succeeds_only_once_its_host_can_be_switched_off` each of ten ranks reads back and compares 160 MB after every restart. Twelve at once on four cores passed, in about 135 s. On two cores eleven ran out of the 120 s of one wait.
+All twelve drains ended, every lost host that had a spare was taken over, no block was lost or wrong, and the open rounds waited only for ranks that had yet to call.
+
+`test_a_rank_whose_absorber_has_been_replaced_is_absorbed_again` failed once, at a load of 340 on 12 cores. The rebooted host took over 5 s to load Python, so others absorbed its ranks meanwhile, and one of those loaded only after the job had closed.
+It passed 30 of 30 times with stalls. It still needs a start within the wait for closed ports.
+
+A wrong guess cost eight minutes: to shorten a pause, the test of the emptied seed hosts held their programs and paused the job later. In 32 of 72 runs the six programs then never all started together. The test was left as it was.
+
+## The hunt before 0.3
+
+On 12 cores, mostly with more workers than cores. *Stalls* are a preloaded library that makes each thread sleep about 0.3 to 1 time a second, for up to 0.3 to 0.6 s, and one sync in ten for up to 0.1 s.
+
+| what | runs | failures by chance |
+|---|--:|---|
+| all tests of the bindings | 2, and most of them once more with stalls | the stale call for heirs |
+| `test_run_mpi.py` | 15, of which 5 with stalls | none |
+| `test_slow_hosts.py` | 21, of which 6 with stalls | none |
+| the tests of moves, beyond those whole runs | 6 | the hosts noted too early, the split drain, and one by overload |
+| the crash in a return, since its fix | over 170 | none |
+| 36 new or changed tests in Rust, most with real threads or processes | 30 | none |
+| the 991 tests of the library, the command and the examples | 2 | none |
+| `at_scale.rs` | 3, and its longest test 2 | none; the closest skew was 1.136 for 1.25 |
+| the short chaos run | 4 | none |
+| the install from a wheel | 1 | none |
+
+Two more failures came from the hunt itself: the preloaded library's arithmetic trapped in the test of floating-point traps, and another user could not write to the hunt's temporary folder.
+Most tests thus ran only two or three times, so one that fails once in a hundred runs may well remain. The moves are the likeliest place.
+
 ## Changed before they failed
 
 - Most property tests drew new cases in every run, so a rare one could fail a change that had nothing to do with it. All now have the seed that two suites had. `PROPTEST_RNG_SEED` asks for other cases.
-- The two expected failures of `test_moves_faults_in_returns.py` depend on a race, so they may now pass.
+- The two expected failures of `test_moves_faults_in_returns.py` depended on a race, and were allowed to pass until they were fixed.
+- Two nodes that are to be lost together were killed in turn, with a call to Slurm between. A restart could have found the second alive.
 - A compiler had the 120 s of any command, and on a busy machine the test with the largest Fortran source took 104.
