@@ -40,6 +40,7 @@ The decisions on these pages stand, though a later page may have refined one.
 
 | page | question |
 |---|---|
+| [figures-of-0.3](figures-of-0.3.md) | How fast is release 0.3 on one machine, which bars does it meet, and what stands in the way of the rest? |
 | [rotation-on-real-machines](rotation-on-real-machines.md) | Where does a full-size step's time go with the rotation? |
 | [scale](scale.md) | What broke at 2,048 ranks, and what would at 16,384? |
 | [sweep](sweep.md) | Where does the cost of a value jump, as one thing at a time is doubled? |
