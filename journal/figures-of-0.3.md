@@ -190,7 +190,7 @@ Series B: the third and fourth step, in ns a write. 05218b91 ran in the mirror's
 
 ### The sweep
 
-`bench/sweep.py --axes A --calls C`, once, in series B, on eight cores beside other jobs. The cases of issue 63 ran once there too. Each figure is the greatest ratio of two neighbouring times, and flagged ones are bold.
+`bench/sweep.py --axes A --calls C`, once, in series B, on eight cores beside other jobs. The cases of hard traffic ran once there too. Each figure is the greatest ratio of two neighbouring times, and flagged ones are bold.
 
 | | cells | share | repeats | binades | components | writes |
 |---|--:|--:|--:|--:|--:|--:|
