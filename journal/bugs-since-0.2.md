@@ -89,7 +89,7 @@ Second readings of the changed tests found these. They have yet to be made as st
 - [A drain succeeded on another job's word](bug-drain-hears-other-job.md)
 - [A drain with absorbers on a shared store killed the job](bug-drain-on-shared-store.md)
 - [A drain onto a full disk succeeded, and stopped the job](bug-drain-onto-full-disk.md)
-- [Open: a drain that is tried again can move only some of a host's ranks](bug-drain-splits-a-host.md)
+- [A drain that was tried again could move only some of a host's ranks](bug-drain-splits-a-host.md)
 - [Ranks moved onto a host that had just been drained](bug-drained-host-absorbs.md)
 - [An earlier case sent the resuming spares away, and their own then began from nothing](bug-earlier-case-dismisses-the-spares.md)
 - [After an earlier loss, a second block was given up beside a good copy](bug-earlier-loss-hides-a-good-copy.md)

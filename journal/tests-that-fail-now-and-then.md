@@ -21,7 +21,7 @@
 | a batch script's output lacks three of six lines | the test stopped reading at rank 0's result | the test | 1 run of CI | 0 of 58 |
 | emptied seed hosts don't get all their ranks back | [a stale call for heirs](bug-stale-call-for-heirs.md), which its first fix had left possible | the launcher | 1 of 31, and 2 of 72 with stalls | 0 of 72 with stalls |
 | a spare "fails" after a return that gave way | the test noted the hosts between the return's two tries | the test | 1 of 2 | 0 of 70 |
-| a drain waits for a spare for good | [it had given a spare half a host](bug-drain-splits-a-host.md), after one of two ranks had loaded late | the library, open; the test now stages both ranks | 2 of 63 | 0 of 76 |
+| a drain waits for a spare for good | [it had given a spare half a host](bug-drain-splits-a-host.md), after one of two ranks had loaded late | the library; the test now also stages both ranks | 2 of 63 | 0 of 76 |
 | a drain "never" succeeds | the test's own reading outlasts the limit for hangs | overload | 11 of 12, at 60 ranks a core | unchanged; 0 of 12 at half that |
 | chaos seeds 12000001 and 14000000 miss promises 9 and F2, by 1 s and 0.16 s | not traced; both at one moment, at a load of 135 | open | 1 of 3 runs | 0 of 13 reruns, unchanged |
 

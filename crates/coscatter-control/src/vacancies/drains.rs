@@ -34,13 +34,13 @@ pub(super) struct Drains {
 }
 
 impl Drain {
+    /// A host's ranks leave together, even those that have new processes since the command spoke.
     fn ranks(&self, coordinator: &Coordinator) -> Vec<Rank> {
         let is_valid = self.last_commit.is_none_or(|it| it == coordinator.commit_state.last_commit());
-        self.members
-            .iter()
-            .filter(|it| is_valid && it.is_on(&coordinator.roster))
-            .map(Process::rank)
-            .collect()
+        let (roster, topology) = (&coordinator.roster, coordinator.roster.topology());
+        let kept = self.members.iter().filter(|it| is_valid && it.is_on(roster));
+        let hosts = BTreeSet::from_iter(kept.map(|it| topology.host(it.rank())));
+        hosts.into_iter().flat_map(|it| topology.members(it)).copied().collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Another host restarts while one of a returning host's ranks is still loading.
+//! Ranks restart while a return or a drain is under way.
 
 use super::*;
 
@@ -33,4 +33,19 @@ fn a_return_gives_way_to_the_only_seeds_host_that_restarts_on_an_empty_disk() {
     site.pass(ms(10_000));
     site.assert_no_stops();
     site.await_return(1);
+}
+
+#[test]
+fn a_drain_moves_the_whole_host_though_a_rank_has_restarted_since_its_command_spoke() {
+    let (mut site, spare) = (Site::of(5, 2, 1), 5);
+    let host = site.trial.job.scenario.host_name(4);
+    site.launchers[spare].has_ended = true;
+    site.drain = Some(Offer::new(99, 0, Purpose::Drain { host, at_once: true }));
+    site.pass(ms(500));
+    site.drain = None;
+    site.restart(Rank(8));
+    site.commit();
+    site.launchers[spare].has_ended = false;
+    site.until("the move", |site| site.machine_of(9) == Some(spare));
+    assert_eq!(site.machine_of(8), Some(spare));
 }
