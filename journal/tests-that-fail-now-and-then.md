@@ -18,6 +18,7 @@
 | PMIx misses its folder in a repeated MPI story | pretend clusters have the same host names and process ids, and shared `/tmp` | the test | 2 of 24 | 0 of 40 |
 | the least budget is over its memory bound | the library's code had grown | the bound | -235 to +17 KiB | 2 MiB lower |
 | a pattern's second round sends 233 bytes of plan, not under 200 | a report now carries the pace of a round that was slow | the test | 31 of 31 under load | 260 are allowed |
+| a complex pattern's third round sends 234 bytes of plan, not under 200 | the same: 137, and 49 each for the finish and the pace of a slow round. A new sample takes 998. In both tests a probe could have come in any round, and it alone passed the first round's bound. | the tests, which now name the links' speed | 1 run of CI | 260 are allowed, and the first round must pass 600 without a probe |
 | a batch script's output lacks three of six lines | the test stopped reading at rank 0's result | the test | 1 run of CI | 0 of 58 |
 | emptied seed hosts don't get all their ranks back | [a stale call for heirs](bug-stale-call-for-heirs.md), which its first fix had left possible | the launcher | 1 of 31, and 2 of 72 with stalls | 0 of 72 with stalls |
 | a spare "fails" after a return that gave way | the test noted the hosts between the return's two tries | the test | 1 of 2 | 0 of 70 |

@@ -37,5 +37,6 @@ def test_an_empty_list_lets_a_complex_pattern_keep_its_plan():
             cells = np.random.default_rng(0).integers(1 << 20, size=300_000 * world.rank)
             pattern = world.pattern(coscatter.Layout.blocks(1 << 20, 2), cells)
             sent = [pattern.scatter("sum", 1j * cells if world.rank else []).stats["plan_bytes"] for _ in range(3)]
-            assert world.rank == 0 or sent[2] < 200 < sent[0], sent"""
-    launch(2, sys.executable, "-c", program)
+            assert world.rank == 0 or sent[2] < 260 and sent[0] > 600, sent"""
+    # The report of a slow round takes up to 108 bytes more. A probe of the links would count as planning, in any round.
+    launch(2, "env", "COSCATTER_LINKS=slow", sys.executable, "-c", program)

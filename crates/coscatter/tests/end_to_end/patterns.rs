@@ -92,7 +92,12 @@ fn a_pattern_far_beyond_the_budget_or_in_a_vast_array_gives_the_same_bits() {
 #[test]
 fn the_second_round_of_a_pattern_sends_no_sample_and_no_plan_and_its_size_is_as_stated() {
     const WRITES: usize = 600_000;
-    let plan_bytes = job_with(&[1, 1, 1], bare, |world| {
+    // A probe of the links would count as planning, in any round.
+    let unprobed = |config: &mut Config| {
+        bare(config);
+        config.links = Some(coscatter::LinkSpeed::Slow);
+    };
+    let plan_bytes = job_with(&[1, 1, 1], unprobed, |world| {
         let layout = Layout::blocks(3 << 20, 3);
         let (cells, values) = (cells_of(world, 6, WRITES, &layout), vec![1_u64; WRITES]);
         let pattern = world.pattern(&layout, &cells).unwrap();
@@ -103,7 +108,7 @@ fn the_second_round_of_a_pattern_sends_no_sample_and_no_plan_and_its_size_is_as_
         plan_bytes
     });
     // What is left says who called what, and how soon the host finished the round before.
-    // If that was slow, its pace takes 45 bytes more, and stalls 5 for each host.
+    // If that was slow, its pace takes 49 bytes more, and stalls 5 for each host.
     assert!(plan_bytes[1..].iter().all(|&[first, second]| first > 600 && second < 260), "{plan_bytes:?}");
 }
 
