@@ -38,22 +38,13 @@ static void step(Side *side, const Job *job, size_t n, const uint64_t *index, co
 static void step(Side *side, const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
     coscatter_array cells = {index, n, COSCATTER_U64}, values = {value, n, COSCATTER_F64};
     coscatter_result *result;
-#ifdef IS_NEWEST
     coscatter_options options = {.out = block, .out_count = job->owned};
-#else /* An older build may take no output. */
-    coscatter_options options = {0};
-#endif
 #ifdef TASK_pattern
     /* The first step is untimed. */
     if (!side->prepared) check(coscatter_pattern_new(side->world, side->grid, cells, 0, (coscatter_pattern **)&side->prepared));
     check(coscatter_pattern_scatter(side->prepared, COSCATTER_SUM, values, &options, &result));
 #else
     check(coscatter_scatter(side->world, side->grid, COSCATTER_SUM, cells, values, &options, &result));
-#endif
-#ifndef IS_NEWEST
-    coscatter_block mine;
-    check(coscatter_local(result, COSCATTER_F64, &mine));
-    memcpy(block, mine.values, mine.count * sizeof *block);
 #endif
     coscatter_result_free(result);
 }
