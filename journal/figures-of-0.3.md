@@ -60,7 +60,7 @@ The bars of real machines are on [their own page](rotation-on-real-machines.md).
 
 | where | by | what is known |
 |---|--:|---|
-| Tiny rounds back to back, from C, Fortran and Python | 23 to 33% | Not traced. Under `bench/run`, whose rounds are cold, C was 3% faster than the old build, and at a374fa8b 4% slower. The release compiles the runtime for size, which is the first suspect. |
+| Tiny rounds back to back, from C, Fortran and Python | 23 to 33% | Not traced. Under `bench/run`, whose rounds are cold, C was 3% faster than the old build, and at a374fa8b 4% slower. We suspected that the release compiles the runtime for size, and were wrong. In four turns of five jobs of `bench/short.c` on 4x2, a374fa8b, which does not, took 451 to 491 µs, and the release 451 to 488. |
 | `8x2 0 storm`, 1e7 writes, stored | 7 to 45% | Not traced. Steps of one job differ by up to 70%. |
 | 32x4 on a core each | 18%, or 14% without the spoilt run | A link carries 358 MB, as with `COSCATTER_LINKS=slow`, where 05218b91 sent 447 to 535. So the plan takes the slow way at [the crossing](judging-links.md#the-crossing), and the old build combined less. Reading and the vector loops take 4 ns a write more. The fast way was not timed. |
 | 40x2, and its faults | 2 to 8%; a first step up to 16% | [Senders drift apart.](rotation.md#why-40x2-lost) |
