@@ -29,3 +29,14 @@ A first start was killed at 32 of the syncs of ranks 0 and 1. The same id then w
 
 The refusals that were compared, of a present store and of one of 05218b91, changed no byte of a store. But a refused start with more ranks leaves empty stores for those, which harm no later start. The cures that were run, as printed, all resumed their jobs.
 Slurm and `torchrun` were left to their own tests.
+
+## A third look
+
+Model-reviewed, on the release build of 0.3, by another reader who wrote none of it: 81 stories. What was mended above held, though stores of old formats were not tried again.
+**It found two wrong sums and one kind of second history. All are open**, since they were found after the release's code was closed. None has a test.
+
+| what goes wrong | it gave | how |
+|---|---|---|
+| Two cases with one name run at once. Each rank refuses a different one. Distinct names work. | 11, for 2 or 20, in 8 of 21 runs | `COSCATTER_WORLD=main coscatter run -n 2 -- sh -c 'app 1 & app 10; wait'` |
+| Each case with that name has a container, and the second only warns that it resumes. `--mpi` refuses it. | 2, for 20, in 3 of 3 | `COSCATTER_WORLD=main coscatter run -n 2 --store S -- sh -c 'for x in 1 10; do unshare --pid --fork --mount-proc app $x; done'` |
+| The marks `begun-*` are removed, and `job-id` stays, which renews the permit. | step 1 twice | `rm -rf S/*/`, then a restart; or `find S -empty -delete`, then another subfolder |
